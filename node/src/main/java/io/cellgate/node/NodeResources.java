@@ -7,12 +7,9 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.RecoveryBudget;
 import io.cellgate.node.read.ChangeService;
-import io.cellgate.node.read.ReadQueue;
 import io.cellgate.node.service.GrowthLimit;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ProgramRunner;
-import io.cellgate.node.service.SliceQueue;
-import io.cellgate.storage.RowCache;
 import java.util.function.Supplier;
 
 /** What all replicas of a node share, so that no cost or limit multiplies by their number. */
@@ -21,11 +18,7 @@ record NodeResources(
     EventLoop loop,
     PositionClock clock,
     ProgramRunner programs,
-    ReadQueue readQueue,
     ChangeService changeService,
-    SliceQueue primaryQueue,
-    SliceQueue applyQueue,
-    RowCache rowCache,
     NodeBudgets budgets,
     GrowthLimit transactionGrowth,
     RecoveryBudget recoveryBudget,

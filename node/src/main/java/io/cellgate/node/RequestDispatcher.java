@@ -4,6 +4,7 @@ import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Partition;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.PrimaryTerm;
 import io.cellgate.node.read.ChangeService;
@@ -36,6 +37,7 @@ final class RequestDispatcher {
   private final ReplicaScope loop;
   private final Supplier<Topology> topology;
   private final ChangeService changeService;
+  private final Partition partition;
   private final SliceQueue primaryQueue;
   private final RequestMemory requestMemory;
   private final ReadService reads;
@@ -48,7 +50,7 @@ final class RequestDispatcher {
 
   RequestDispatcher(
       NodeResources node,
-      ReplicaScope scope,
+      PartitionResources partition,
       NodeContext context,
       RequestMemory requestMemory,
       ReadService reads,
@@ -57,16 +59,18 @@ final class RequestDispatcher {
       DeferredRequests deferredRequests,
       Supplier<@Nullable PrimaryTerm> primaryTerm) {
     this.context = context;
-    this.loop = scope;
+    this.loop = context.loop();
     this.topology = node.topology();
     this.changeService = node.changeService();
-    this.primaryQueue = node.primaryQueue();
+    this.partition = partition.loop();
+    this.primaryQueue = partition.primaryQueue();
     this.requestMemory = requestMemory;
     this.reads = reads;
     this.lastPositions = new LastPositionService(context);
     this.snapshotReads = snapshotReads;
     this.engineWriter = engineWriter;
-    this.backgroundWork = new BackgroundWork(node, context.log().getBackgroundThrottle());
+    this.backgroundWork =
+        new BackgroundWork(partition, node.programs(), context.log().getBackgroundThrottle());
     this.deferredRequests = deferredRequests;
     this.primaryTerm = primaryTerm;
   }
@@ -167,7 +171,8 @@ final class RequestDispatcher {
     }
 
     private void queueAsPrimary(Runnable task) {
-      deferredRequests.submitRequest(() -> primaryQueue.submit(loop.guardTask(task)));
+      deferredRequests.submitRequest(
+          () -> partition.submit(() -> primaryQueue.submit(loop.guardTask(task))));
     }
 
     private void handleAsPrimary(Call call, PrimaryRequest request) {

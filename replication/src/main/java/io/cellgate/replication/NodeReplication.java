@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
-import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.PartitionedLoop;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.replication.clock.ClockAlarm;
@@ -42,7 +42,7 @@ public final class NodeReplication {
   public record Environment(
       Topology topology,
       String nodeId,
-      EventLoop loop,
+      PartitionedLoop loop,
       PositionClock clock,
       Disk logDisk,
       Disk rollbackRecordDisk,
@@ -127,7 +127,7 @@ public final class NodeReplication {
       throws IOException {
     this.environment = environment;
     this.options = options;
-    EventLoop loop = environment.loop();
+    PartitionedLoop loop = environment.loop();
     scheduler =
         new PollScheduler(
             loop,

@@ -2,7 +2,7 @@ package io.cellgate.replication;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
-import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.PartitionedLoop;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.transport.Network;
@@ -18,7 +18,7 @@ import java.util.function.LongSupplier;
 public record ReplicationEnvironment(
     ReplicaSpec spec,
     List<ReplicaSpec> knownVoters,
-    EventLoop loop,
+    PartitionedLoop loop,
     Network network,
     PositionClock clock,
     ClosedPositionExchange closedPositions,

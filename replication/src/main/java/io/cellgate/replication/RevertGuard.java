@@ -46,7 +46,9 @@ final class RevertGuard {
 
   /** Acts on the latest evidence, and returns {@link Verification#canVote}. */
   boolean checkEvidence(long now) {
-    monitor.checkClocks(now);
+    if (!monitor.tryCheckClocks(now)) {
+      return false;
+    }
     if (replica.getVerification() instanceof Verification.Alarmed state) {
       if (formsMajority(peerId -> monitor.isRefutedBy(state.alarm(), peerId))) {
         replica.applyEvent(Evidence.ALARM_REFUTED);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.PartitionedLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +20,10 @@ final class PollSchedulerTest {
   private final Counters counters = new Counters();
   private final PollScheduler scheduler =
       new PollScheduler(
-          loop, SHARD_COUNT, ReplicationOptions.DEFAULT.busyPollsPerSecond(), counters);
+          PartitionedLoop.createUndivided(loop),
+          SHARD_COUNT,
+          ReplicationOptions.DEFAULT.busyPollsPerSecond(),
+          counters);
   private final List<Long> pollTimes = new ArrayList<>();
 
   private long recordPoll() {

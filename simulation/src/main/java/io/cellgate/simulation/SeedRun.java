@@ -11,6 +11,7 @@ import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Liveness;
 import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.cluster.Partitioning;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedExport;
 import io.cellgate.simulation.cluster.SimulatedIngestion;
@@ -34,12 +35,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives a cluster, a workload and faults from one seed, runs them and checks the result. */
 public final class SeedRun {
-  /** Lets the seed choose the number of shards, or of nodes per site. */
+  /** Lets the seed choose the number of shards, of nodes per site, or of partitions. */
   public static final int RANDOM = -1;
 
   private static final int[] NODES_PER_SITE = {
     ONE_REPLICA_PER_NODE, ONE_REPLICA_PER_NODE, ONE_REPLICA_PER_NODE, 2, 2, 3
   };
+  private static final int[] PARTITION_COUNTS = {1, 2, 3};
   private static final double[] CACHE_MISS_RATES = {0, 0, 0.05, 0.3, 1};
   private static final int[] SHARD_COUNTS = {1, 2, 2, 2, 2, 3, 3, 4};
   private static final int[] SHARD_COUNTS_ON_SHARED_NODES = {2, 2, 3, 3, 4, 4, 4, 7};
@@ -69,7 +71,12 @@ public final class SeedRun {
   private final boolean losesSiteDuringCatchUp;
 
   private SeedRun(
-      long seed, int shardCount, int nodesPerSite, @Nullable Consumer<String> traceOutput) {
+      long seed,
+      int shardCount,
+      int nodesPerSite,
+      int partitionCount,
+      int raceCheckInterval,
+      @Nullable Consumer<String> traceOutput) {
     this.seed = seed;
     random = new SplittableRandom(seed);
     exportRandom = new SplittableRandom(~seed);
@@ -99,6 +106,15 @@ public final class SeedRun {
     }
     scheduler.trace(config.toString());
     simulation = new Simulation(config, scheduler, random.split());
+    int chosenPartitionCount =
+        chooseValue(
+            partitionCount,
+            chosenNodesPerSite == ONE_REPLICA_PER_NODE ? new int[] {1} : PARTITION_COUNTS,
+            new SplittableRandom(Long.rotateLeft(seed, Short.SIZE)));
+    scheduler.trace("nodes have up to " + chosenPartitionCount + " partitions");
+    simulation
+        .getCluster()
+        .setPartitioning(new Partitioning(chosenPartitionCount, raceCheckInterval));
     double missRate = CACHE_MISS_RATES[layoutRandom.nextInt(CACHE_MISS_RATES.length)];
     scheduler.trace("cache miss rate " + missRate);
     simulation
@@ -133,7 +149,19 @@ public final class SeedRun {
 
   public static Result run(
       long seed, int shardCount, int nodesPerSite, @Nullable Consumer<String> traceOutput) {
-    SeedRun run = new SeedRun(seed, shardCount, nodesPerSite, traceOutput);
+    return run(seed, shardCount, nodesPerSite, RANDOM, /* raceCheckInterval= */ 0, traceOutput);
+  }
+
+  /** {@code partitionCount} and {@code raceCheckInterval} are those of {@link Partitioning}. */
+  public static Result run(
+      long seed,
+      int shardCount,
+      int nodesPerSite,
+      int partitionCount,
+      int raceCheckInterval,
+      @Nullable Consumer<String> traceOutput) {
+    SeedRun run =
+        new SeedRun(seed, shardCount, nodesPerSite, partitionCount, raceCheckInterval, traceOutput);
     Throwable failure = null;
     try {
       run.runProfile();

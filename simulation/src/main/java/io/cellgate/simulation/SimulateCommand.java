@@ -48,6 +48,17 @@ public final class SimulateCommand implements Callable<Integer> {
           "The nodes that share a site's replicas; 0 gives each replica its own node, and -1 lets each seed choose.")
   private int nodesPerSite = SeedRun.RANDOM;
 
+  @Option(
+      names = "--partitions",
+      description = "The most partitions of a node; 0 lets each seed choose 1 to 3.")
+  private int partitionCount;
+
+  @Option(
+      names = "--race-check-interval",
+      description =
+          "Search one in this many runs of a partition for data races, which takes milliseconds; 0 searches none.")
+  private int raceCheckInterval;
+
   @Option(names = "--max-failures", description = "Start no more seeds after this many failures.")
   private int maxFailureCount = 1;
 
@@ -88,6 +99,8 @@ public final class SimulateCommand implements Callable<Integer> {
           spec.commandLine(),
           "--nodes-per-site cannot be 1: two replicas of a shard need two nodes");
     }
+    requireInRange("--partitions", partitionCount, 0, MAX_SHARD_COUNT);
+    requireInRange("--race-check-interval", raceCheckInterval, 0, Integer.MAX_VALUE);
     requireInRange("--max-failures", maxFailureCount, 1, Integer.MAX_VALUE);
     long startNanoTime = System.nanoTime();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
@@ -118,6 +131,8 @@ public final class SimulateCommand implements Callable<Integer> {
               firstSeed + index,
               shardCount == 0 ? SeedRun.RANDOM : shardCount,
               nodesPerSite,
+              partitionCount == 0 ? SeedRun.RANDOM : partitionCount,
+              raceCheckInterval,
               trace ? getOutput()::println : null));
     }
   }
@@ -144,8 +159,8 @@ public final class SimulateCommand implements Callable<Integer> {
       }
       getOutput()
           .printf(
-              "Replay: bin/simulate --seed %d --shards %d --nodes-per-site %d --trace%n",
-              result.seed(), shardCount, nodesPerSite);
+              "Replay: bin/simulate --seed %d --shards %d --nodes-per-site %d --partitions %d --race-check-interval %d --trace%n",
+              result.seed(), shardCount, nodesPerSite, partitionCount, raceCheckInterval);
     }
     if (finishedCount % PROGRESS_INTERVAL == 0) {
       getOutput().printf("%d of %d seeds have run%n", finishedCount, seedCount);

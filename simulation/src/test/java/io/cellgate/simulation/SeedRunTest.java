@@ -42,6 +42,7 @@ final class SeedRunTest {
             PrimaryReverter.COUNTER_NAME,
             "node_fences_total",
             "node_ingested_bytes_total",
+            "node_parallel_phases_total",
             "node_cuts_received_total",
             "router_reads_cached_total",
             "node_recovered_transactions_total",
@@ -61,6 +62,14 @@ final class SeedRunTest {
   @Test
   void seedWithLongSnapshotsPassesWith256ShardsOnSixNodes() {
     assertPassed(SeedRun.run(7, 256, 2, null));
+  }
+
+  /** bin/simulate --race-check-interval searches more runs of more seeds. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void partitionsHaveNoDataRace(long seed) {
+    assertPassed(
+        SeedRun.run(seed, 4, 2, /* partitionCount= */ 2, /* raceCheckInterval= */ 100, null));
   }
 
   @ParameterizedTest

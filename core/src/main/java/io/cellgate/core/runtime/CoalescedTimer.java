@@ -23,9 +23,14 @@ public final class CoalescedTimer {
     loop.execute(this::restartTimer);
   }
 
-  /** Runs the task now if {@code minIntervalNanos} has passed since its last run. */
+  /** Runs the task, exclusively, if {@code minIntervalNanos} has passed since its last run. */
   public void runIfDue() {
-    if (loop.nanoTime() - lastRunNanoTime >= minIntervalNanos) {
+    if (loop.nanoTime() - lastRunNanoTime < minIntervalNanos) {
+      return;
+    }
+    if (loop.isParallel()) {
+      loop.runExclusively(this::runIfDue);
+    } else {
       runTask();
     }
   }

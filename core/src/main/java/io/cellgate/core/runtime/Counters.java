@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The named counters of one process. Names follow Prometheus conventions. Thread-safe. */
+@ThreadSafe
 public final class Counters {
   private final Map<String, LongAdder> counters = new ConcurrentSkipListMap<>();
 

@@ -1,10 +1,13 @@
 package io.cellgate.node.primary;
 
+import io.cellgate.core.runtime.ThreadSafe;
+
 /**
  * Limits the status queries of one maintenance run of a node, for transactions with more
  * participants than deciders. Without it a backlog of them stalls the node until its primaries are
  * deposed. See journal/scale.md.
  */
+@ThreadSafe
 public final class RecoveryBudget {
   private static final int MAX_REQUESTS_PER_RUN = 1000;
   private static final int MAX_NEW_LINKS_PER_RUN = 100;
@@ -34,15 +37,17 @@ public final class RecoveryBudget {
 
     /** Shares are rounded down, or those that are served first would leave none for the last. */
     boolean hasCapacity(int count) {
-      if (!requested) {
-        requested = true;
-        requesterCount++;
+      synchronized (RecoveryBudget.this) {
+        if (!requested) {
+          requested = true;
+          requesterCount++;
+        }
+        refused =
+            requestCount >= MAX_REQUESTS_PER_RUN
+                || newLinkCount >= MAX_NEW_LINKS_PER_RUN
+                || (ownRequestCount > 0
+                    && (ownRequestCount + count) * previousRequesterCount > MAX_REQUESTS_PER_RUN);
       }
-      refused =
-          requestCount >= MAX_REQUESTS_PER_RUN
-              || newLinkCount >= MAX_NEW_LINKS_PER_RUN
-              || (ownRequestCount > 0
-                  && (ownRequestCount + count) * previousRequesterCount > MAX_REQUESTS_PER_RUN);
       return !refused;
     }
 
@@ -52,8 +57,10 @@ public final class RecoveryBudget {
 
     void recordRequests(int count, int createdLinkCount) {
       ownRequestCount += count;
-      requestCount += count;
-      newLinkCount += createdLinkCount;
+      synchronized (RecoveryBudget.this) {
+        requestCount += count;
+        newLinkCount += createdLinkCount;
+      }
     }
   }
 }

@@ -23,9 +23,11 @@ import org.jspecify.annotations.Nullable;
  * and a point read waits for one slice of such a query.
  */
 public final class ReadQueue {
+  /** The capacity of all queues of a node together. */
+  public static final int MAX_NODE_READS = 65_536;
+
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
   private static final int MAX_READS_PER_SLICE = 512;
-  private static final int MAX_QUEUED_READS = 65_536;
 
   /** A queue that has not been empty for this long is overloaded, not absorbing a burst. */
   private static final long BURST_NANOS = SECONDS.toNanos(2);
@@ -48,6 +50,7 @@ public final class ReadQueue {
 
   private final EventLoop loop;
   private final String nodeId;
+  private final int capacity;
   private final long startNanoTime;
   private final RoundRobinQueue<Task> firstPages = new RoundRobinQueue<>();
   private final Deque<Task> laterPages = new ArrayDeque<>();
@@ -66,7 +69,8 @@ public final class ReadQueue {
   private long busySinceNanoTime;
   private long lastSliceNanoTime;
 
-  public ReadQueue(EventLoop loop, String nodeId, Counters counters) {
+  public ReadQueue(EventLoop loop, String nodeId, int capacity, Counters counters) {
+    this.capacity = capacity;
     this.loop = loop;
     this.nodeId = nodeId;
     this.startNanoTime = loop.nanoTime();
@@ -96,7 +100,7 @@ public final class ReadQueue {
   }
 
   private void submit(Call call, int programHash, boolean laterPage, Runnable work) {
-    if (firstPages.size() + laterPages.size() + unwritable.size() >= MAX_QUEUED_READS) {
+    if (firstPages.size() + laterPages.size() + unwritable.size() >= capacity) {
       refuse(call);
       return;
     }

@@ -252,7 +252,7 @@ public final class SnapshotReads {
 
   /** A retained snapshot never changes, so the whole program runs off the event loop. */
   private void readPageFromDisk(Call call, RetainedSnapshot cut, ShardRequest work) {
-    ProgramRunner programs = context.programs().createWithEmptyCache();
+    ProgramRunner programs = context.programs();
     ReadOnlyView view = new ReadOnlyView(cut.view);
     Runnable releaseView = cuts.retainView(cut);
     ReplicaScope scope = context.loop();
@@ -301,7 +301,7 @@ public final class SnapshotReads {
     } else if (request.lowPriority() && hasApplyLag()) {
       refuseScan(call);
     } else {
-      ProgramRunner programs = context.programs().createWithEmptyCache();
+      ProgramRunner programs = context.programs();
       KeyValueReader olderView = older == null ? null : older.view;
       readCheckpoints(
           call,

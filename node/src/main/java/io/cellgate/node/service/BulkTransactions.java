@@ -3,6 +3,7 @@ package io.cellgate.node.service;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.runtime.ThreadSafe;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The large open transactions of a node. Above a soft limit on their memory, the oldest grows and
  * the others wait, so that they finish one by one. See journal/write-contention.md.
  */
+@ThreadSafe
 public final class BulkTransactions {
   /** A transaction that has not run for this long may wait for a lock of a younger one. */
   private static final long ACTIVITY_TIMEOUT_NANOS = SECONDS.toNanos(1);
@@ -62,7 +64,7 @@ public final class BulkTransactions {
    * @param key identifies its state on that shard
    * @param isAwaited whether others wait for its locks there, so that only its end lets them end
    */
-  public boolean tryRun(
+  public synchronized boolean tryRun(
       Object key, TransactionId id, long byteCount, long now, boolean isAwaited, Runnable abort) {
     Entry previous = entries.remove(key);
     entries.values().removeIf(entry -> now - entry.askNanoTime() > ENTRY_TIMEOUT_NANOS);
@@ -92,11 +94,14 @@ public final class BulkTransactions {
     return !waits;
   }
 
-  public void remove(Object key) {
+  public synchronized void remove(Object key) {
     hasEnded |= entries.remove(key) != null;
   }
 
-  /** Rolls back waiting transactions, youngest first, until {@code excessBytes} are free. */
+  /**
+   * Rolls back waiting transactions, youngest first, until {@code excessBytes} are free. It must
+   * run exclusively.
+   */
   public void abortWaiting(long excessBytes) {
     List<Map.Entry<Object, Entry>> waiting =
         entries.entrySet().stream()

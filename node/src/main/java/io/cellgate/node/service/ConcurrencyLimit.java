@@ -1,10 +1,16 @@
 package io.cellgate.node.service;
 
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.ThreadSafe;
 import java.util.LinkedHashSet;
 import java.util.function.Consumer;
 
-/** A fair semaphore for one event loop, whose waiters are callbacks. */
+/**
+ * A fair semaphore for one event loop, whose waiters are callbacks. A permit is released
+ * exclusively, since the next waiter can belong to any partition.
+ */
+@ThreadSafe
 public final class ConcurrencyLimit {
   private final LinkedHashSet<Permit> waiting = new LinkedHashSet<>();
   private int availableCount;
@@ -13,30 +19,49 @@ public final class ConcurrencyLimit {
     this.availableCount = permitCount;
   }
 
-  public boolean isExhausted() {
+  public synchronized boolean isExhausted() {
     return availableCount == 0;
   }
 
-  public int getWaitingCount() {
+  public synchronized int getWaitingCount() {
     return waiting.size();
+  }
+
+  private synchronized boolean acquireOrWait(Permit permit) {
+    if (availableCount == 0) {
+      waiting.add(permit);
+      return false;
+    }
+    availableCount--;
+    return true;
+  }
+
+  private synchronized void removeWaiter(Permit permit) {
+    waiting.remove(permit);
+  }
+
+  private void releasePermit() {
+    availableCount++;
+    if (!waiting.isEmpty()) {
+      waiting.removeFirst().request();
+    }
   }
 
   /** A request for a permit. Cancelling it releases the permit, or ends the wait for it. */
   final class Permit implements Cancellable {
+    private final EventLoop loop;
     private final Consumer<Permit> onGranted;
     private final Consumer<Permit> onCancelled;
     private boolean granted;
 
-    Permit(Consumer<Permit> onGranted, Consumer<Permit> onCancelled) {
+    Permit(EventLoop loop, Consumer<Permit> onGranted, Consumer<Permit> onCancelled) {
+      this.loop = loop;
       this.onGranted = onGranted;
       this.onCancelled = onCancelled;
     }
 
     void request() {
-      if (isExhausted()) {
-        waiting.add(this);
-      } else {
-        availableCount--;
+      if (acquireOrWait(this)) {
         granted = true;
         onGranted.accept(this);
       }
@@ -45,13 +70,10 @@ public final class ConcurrencyLimit {
     @Override
     public void cancel() {
       onCancelled.accept(this);
-      waiting.remove(this);
+      removeWaiter(this);
       if (granted) {
         granted = false;
-        availableCount++;
-        if (!waiting.isEmpty()) {
-          waiting.removeFirst().request();
-        }
+        loop.runExclusively(ConcurrencyLimit.this::releasePermit);
       }
     }
   }

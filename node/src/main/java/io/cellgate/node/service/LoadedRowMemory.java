@@ -3,14 +3,16 @@ package io.cellgate.node.service;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.ThreadSafe;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
  * Bounds the rows that one class of request has loaded from disk, on all replicas of a node. No
  * load starts while the requests that can run hold the capacity, and those that wait may hold as
- * much again. Belongs to the event loop.
+ * much again.
  */
+@ThreadSafe
 public final class LoadedRowMemory {
   /** The limits on waiting requests bound the sum of smaller loads. */
   private static final int MIN_COUNTED_BYTES = 8 << 10;
@@ -41,13 +43,13 @@ public final class LoadedRowMemory {
   }
 
   /** Charges the rows of a load that has ended. */
-  void chargeRunnable(RowLoader loader, long byteCount) {
+  synchronized void chargeRunnable(RowLoader loader, long byteCount) {
     release(loader);
     addCharge(loader, byteCount, true);
   }
 
   /** Charges the rows that {@code loader} keeps during a wait, or returns false. */
-  boolean tryChargeWaiting(RowLoader loader, long byteCount) {
+  synchronized boolean tryChargeWaiting(RowLoader loader, long byteCount) {
     release(loader);
     discardIdleRows();
     if (byteCount >= MIN_COUNTED_BYTES && waitingBytes >= capacityBytes) {
@@ -57,7 +59,7 @@ public final class LoadedRowMemory {
     return true;
   }
 
-  void release(RowLoader loader) {
+  synchronized void release(RowLoader loader) {
     Charge charge = chargesByLoader.isEmpty() ? null : chargesByLoader.remove(loader);
     if (charge != null) {
       addBytes(-charge.byteCount, charge.isRunnable);
@@ -96,6 +98,10 @@ public final class LoadedRowMemory {
   }
 
   private void discardIdleRows() {
+    if (loop.isParallel()) {
+      // The rows can belong to another partition. The next load or the timer discards them.
+      return;
+    }
     for (var oldest = chargesByLoader.firstEntry();
         oldest != null && loop.nanoTime() - oldest.getValue().nanoTime > MAX_IDLE_NANOS;
         oldest = chargesByLoader.firstEntry()) {

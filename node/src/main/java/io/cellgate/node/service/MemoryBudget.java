@@ -1,12 +1,15 @@
 package io.cellgate.node.service;
 
+import io.cellgate.core.runtime.ThreadSafe;
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * A number of bytes that the replicas of a node share. One replica can use all of it, and each of
  * the others still gets half of an equal share, so the sum stays below 1.5 times the capacity.
  */
 public final class MemoryBudget {
   private final long capacityBytes;
-  private long usedBytes;
+  @ThreadSafe private final AtomicLong usedBytes = new AtomicLong();
   private int accountCount;
 
   public MemoryBudget(long capacityBytes) {
@@ -37,30 +40,32 @@ public final class MemoryBudget {
     }
 
     public long getOtherAccountsBytes() {
-      return usedBytes - recordedBytes;
+      return usedBytes.get() - recordedBytes;
     }
 
     public boolean isBudgetUnused() {
-      return usedBytes == 0;
+      return usedBytes.get() == 0;
     }
 
     /**
      * Returns whether all accounts and {@code extraBytes} exceed {@code factor} times the capacity.
      */
     public boolean isBudgetExceeded(double factor, long extraBytes) {
-      return usedBytes + extraBytes > (long) (capacityBytes * factor);
+      return usedBytes.get() + extraBytes > (long) (capacityBytes * factor);
     }
 
     /** Records the replica's usage, which the other accounts then count. */
     public void setUsedBytes(long byteCount) {
-      usedBytes += byteCount - recordedBytes;
-      recordedBytes = byteCount;
+      if (byteCount != recordedBytes) {
+        usedBytes.addAndGet(byteCount - recordedBytes);
+        recordedBytes = byteCount;
+      }
     }
 
     /** Returns how much this replica may use of a budget of {@code factor} times the capacity. */
     public long getLimitBytes(double factor) {
       long scaledBytes = (long) (capacityBytes * factor);
-      return Math.max(scaledBytes - (usedBytes - recordedBytes), scaledBytes / (2L * accountCount));
+      return Math.max(scaledBytes - getOtherAccountsBytes(), scaledBytes / (2L * accountCount));
     }
 
     void close() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.ThreadSafe;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Admits the PREPAREs of a node's primaries. A follower cannot refuse a PREPARE and keeps it until
  * its RESOLVE, so each node may log only its part of what a follower can hold.
  */
+@ThreadSafe
 public final class PrepareBudget {
   /** A node hosts up to this many replicas for each of its primaries. */
   private static final int REPLICAS_PER_PRIMARY = 5;
@@ -43,7 +45,7 @@ public final class PrepareBudget {
   }
 
   /** Returns why a PREPARE of {@code id} that takes {@code byteCount} does not fit, or null. */
-  public @Nullable DatabaseException findRefusal(
+  public synchronized @Nullable DatabaseException findRefusal(
       TransactionId id, long byteCount, long clockPosition) {
     long limitBytes =
         preparedWrites.getCapacityBytes()
@@ -71,11 +73,18 @@ public final class PrepareBudget {
    * Counts the PREPARE of {@code id} at {@code position} until the result is cancelled, which must
    * happen once.
    */
-  public Cancellable reserve(TransactionId id, long byteCount, long position) {
+  public synchronized Cancellable reserve(TransactionId id, long byteCount, long position) {
     Reservation reservation = new Reservation(id, byteCount, position);
     recentReservations.add(reservation);
     addBytes(id, byteCount);
     return reservation;
+  }
+
+  private synchronized void releaseReservation(Reservation reservation) {
+    addBytes(reservation.id, -reservation.byteCount);
+    if (!recentReservations.remove(reservation)) {
+      overdueBytes -= reservation.byteCount;
+    }
   }
 
   private void addBytes(TransactionId id, long byteCount) {
@@ -98,10 +107,7 @@ public final class PrepareBudget {
 
     @Override
     public void cancel() {
-      addBytes(id, -byteCount);
-      if (!recentReservations.remove(this)) {
-        overdueBytes -= byteCount;
-      }
+      releaseReservation(this);
     }
   }
 }

@@ -56,7 +56,8 @@ public final class ReplicaScope implements EventLoop {
       return Cancellable.NONE;
     }
     ConcurrencyLimit.Permit permit =
-        limit.new Permit(granted -> runTask(() -> onGranted.accept(granted)), permits::remove);
+        limit
+        .new Permit(loop, granted -> runTask(() -> onGranted.accept(granted)), permits::remove);
     permits.add(permit);
     permit.request();
     return permit;
@@ -185,14 +186,13 @@ public final class ReplicaScope implements EventLoop {
       return;
     }
     blockingTaskCount++;
-    queue.submit(
+    Callable<Runnable> read =
         () -> {
           Runnable continuation = runBlockingWork(work, callback);
           return () -> finishBlockingTask(continuation);
-        },
-        latencyNanos,
-        maxWaitNanos,
-        () -> finishBlockingTask(onRefused));
+        };
+    loop.runExclusively(
+        () -> queue.submit(read, latencyNanos, maxWaitNanos, () -> finishBlockingTask(onRefused)));
   }
 
   private void finishBlockingTask(Runnable continuation) {
@@ -208,6 +208,16 @@ public final class ReplicaScope implements EventLoop {
     } catch (EngineCorruptedException e) {
       return () -> reportCorruption(e);
     }
+  }
+
+  @Override
+  public boolean isParallel() {
+    return loop.isParallel();
+  }
+
+  @Override
+  public void runExclusively(Runnable task) {
+    loop.runExclusively(guardTask(task));
   }
 
   @Override

@@ -138,8 +138,7 @@ public final class RowLoader {
       scope.execute(refusal);
       return;
     }
-    ProgramRunner dryRunner =
-        isSingleKeyLoad(works, miss) ? null : context.programs().createWithEmptyCache();
+    ProgramRunner dryRunner = isSingleKeyLoad(works, miss) ? null : context.programs();
     TimedReader timedRows = new TimedReader(target, scope::nanoTime);
     long startNanoTime = scope.nanoTime();
     rows = null;

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 
 class ReadQueueTest {
   private final TestLoop loop = new TestLoop();
-  private final ReadQueue queue = new ReadQueue(loop, "copy", new Counters());
+  private final ReadQueue queue =
+      new ReadQueue(loop, "copy", ReadQueue.MAX_NODE_READS, new Counters());
   private int refusedCount;
   private int remainingCount;
 

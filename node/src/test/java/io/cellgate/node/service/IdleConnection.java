@@ -4,7 +4,7 @@ import io.cellgate.transport.Connection;
 import io.cellgate.transport.Message;
 
 /** A writable connection that discards what is sent. */
-public final class IdleConnection implements Connection {
+public class IdleConnection implements Connection {
   @Override
   public String getPeerId() {
     return "router";

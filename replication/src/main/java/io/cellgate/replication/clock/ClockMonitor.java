@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.ThreadSafe;
 import io.cellgate.replication.clock.ClockAlarm.Evidence;
 import io.cellgate.replication.clock.ClockProbe.Reading;
 import io.cellgate.replication.clock.ClockProbe.Request;
@@ -60,7 +61,7 @@ public final class ClockMonitor {
   private final Consumer<ClockAlarm> onAlarm;
   private final long clockId;
   private final long lastGivenTimeAtStart;
-  private final Map<String, Peer> peers = new HashMap<>();
+  @ThreadSafe private final Map<String, Peer> peers = new HashMap<>();
   private long checkTime;
   private long missedNanos;
   private long wallOffsetNanos;
@@ -117,10 +118,8 @@ public final class ClockMonitor {
     long now = Math.max(checkTime, recentTime);
     long newMissedNanos = clock.getMissedNanos(now);
     long newWallOffsetNanos = clock.getWallOffsetNanos();
-    unexplainedNanos +=
-        (newMissedNanos - missedNanos) + Math.max(0, wallOffsetNanos - newWallOffsetNanos);
-    long stepNanos = unexplainedNanos;
-    unexplainedNanos = Math.max(0, unexplainedNanos - (now - checkTime) / DRIFT_DIVISOR);
+    long stepNanos = computeStepNanos(newMissedNanos, newWallOffsetNanos);
+    unexplainedNanos = Math.max(0, stepNanos - (now - checkTime) / DRIFT_DIVISOR);
     checkTime = now;
     missedNanos = newMissedNanos;
     recordWallStep(newWallOffsetNanos - wallOffsetNanos);
@@ -131,6 +130,29 @@ public final class ClockMonitor {
           unconfirmedStepTime == now ? Evidence.WALL_CLOCK : Evidence.LOCAL_CLOCK,
           "the wall clock or the position clock stepped by " + stepNanos + " ns");
     }
+  }
+
+  /**
+   * Does {@link #checkClocks(long)}, also in a parallel phase. An alarm is then raised at the
+   * phase's end, and the result is false: until then, the caller must act as a paused replica.
+   */
+  public boolean tryCheckClocks(long recentTime) {
+    if (!loop.isParallel()) {
+      checkClocks(recentTime);
+      return true;
+    }
+    long newMissedNanos = clock.getMissedNanos(Math.max(checkTime, recentTime));
+    if (computeStepNanos(newMissedNanos, clock.getWallOffsetNanos()) < TOLERANCE_NANOS) {
+      return true;
+    }
+    loop.runExclusively(this::checkClocks);
+    return false;
+  }
+
+  private long computeStepNanos(long newMissedNanos, long newWallOffsetNanos) {
+    return unexplainedNanos
+        + (newMissedNanos - missedNanos)
+        + Math.max(0, wallOffsetNanos - newWallOffsetNanos);
   }
 
   private void recordWallStep(long forwardNanos) {
@@ -146,6 +168,10 @@ public final class ClockMonitor {
    */
   public void recordAlarmEnd() {
     long deadline = loop.nanoTime() + CONFIRMATION_TIMEOUT_NANOS;
+    loop.runExclusively(() -> limitConfirmations(deadline));
+  }
+
+  private void limitConfirmations(long deadline) {
     confirmationDeadline = Math.min(confirmationDeadline, deadline);
     for (Peer peer : peers.values()) {
       peer.confirmationDeadline = Math.min(peer.confirmationDeadline, deadline);
@@ -180,7 +206,7 @@ public final class ClockMonitor {
 
   /** Raises an alarm that no clock can refute: a peer holds what this process has forgotten. */
   public void reportRevert(String description) {
-    raiseAlarm(Evidence.PEER_MEMORY, description);
+    loop.runExclusively(() -> raiseAlarm(Evidence.PEER_MEMORY, description));
   }
 
   private void raiseAlarm(Evidence evidence, String description) {
@@ -277,7 +303,7 @@ public final class ClockMonitor {
         && latest.getMinGain(reference) > -TOLERANCE_NANOS;
   }
 
-  private Peer getPeer(String peerId) {
+  private synchronized Peer getPeer(String peerId) {
     return peers.computeIfAbsent(peerId, _ -> new Peer(lastGivenTimeAtStart));
   }
 }

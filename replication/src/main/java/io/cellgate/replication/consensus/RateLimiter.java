@@ -1,6 +1,9 @@
 package io.cellgate.replication.consensus;
 
+import io.cellgate.core.runtime.ThreadSafe;
+
 /** A token bucket in bytes. It may go into debt, so any message size passes. */
+@ThreadSafe
 public final class RateLimiter {
   private static final double BURST_SECONDS = 0.1;
 
@@ -13,16 +16,17 @@ public final class RateLimiter {
     this.refillTime = now;
   }
 
-  public boolean hasCapacity(long now) {
-    double refill = (now - refillTime) / 1e9 * bytesPerSecond;
+  public synchronized boolean hasCapacity(long now) {
+    // Another partition can have passed a later time.
+    double refill = Math.max(0, now - refillTime) / 1e9 * bytesPerSecond;
     double burstBytes = BURST_SECONDS * bytesPerSecond;
     availableBytes = Math.min(burstBytes, availableBytes + refill);
-    refillTime = now;
+    refillTime = Math.max(refillTime, now);
     return availableBytes >= 0;
   }
 
   /** Takes {@code bytes} from the bucket, or with a negative value adds them. */
-  public void consume(long bytes) {
+  public synchronized void consume(long bytes) {
     availableBytes -= bytes;
   }
 }

@@ -51,6 +51,10 @@ public final class CopyService {
   final Network network;
   final Counters counters;
   final NodeCopies node;
+
+  /** Unlike {@link #loop}, it also runs tasks once the replica has stopped. */
+  private final EventLoop nodeLoop;
+
   private final Host host;
   private final SnapshotReceiver receiver;
   private final Map<FileSetId.Kind, FileExport.Provider> providers =
@@ -65,6 +69,7 @@ public final class CopyService {
     this.network = environment.network();
     this.counters = environment.counters();
     this.node = node;
+    this.nodeLoop = environment.loop();
     this.host = host;
     this.receiver = new SnapshotReceiver(this, environment.spec(), store, host);
     setProvider(FileSetId.Kind.STATE, (_, callback) -> store.openImage(callback));
@@ -128,12 +133,12 @@ public final class CopyService {
 
   void removeDownload(FileDownload download) {
     downloads.remove(download);
-    node.downloads.remove(download);
+    nodeLoop.runExclusively(() -> node.downloads.remove(download));
   }
 
   void removeSender(FileSender sender) {
     senders.remove(sender);
-    node.senders.remove(sender);
+    nodeLoop.runExclusively(() -> node.senders.remove(sender));
   }
 
   /** Returns the handler of a channel that starts with {@code message}, or null to refuse it. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.ThreadSafe;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -39,7 +40,7 @@ public final class BackgroundThrottle {
   // These three describe the time since the last update.
   private long overdueNanos;
   private boolean probed;
-  private boolean limiting;
+  @ThreadSafe private volatile boolean limiting;
 
   public BackgroundThrottle(EventLoop loop, Counters counters) {
     this.loop = loop;
@@ -68,7 +69,9 @@ public final class BackgroundThrottle {
   public void startProbe(Consumer<Runnable> queues) {
     probing = true;
     long dueTime = loop.nanoTime() + PROBE_INTERVAL_NANOS;
-    loop.schedule(PROBE_INTERVAL_NANOS, () -> queues.accept(() -> finishProbe(dueTime)));
+    loop.schedule(
+        PROBE_INTERVAL_NANOS,
+        () -> queues.accept(() -> loop.runExclusively(() -> finishProbe(dueTime))));
   }
 
   /** Counts the next probe's interval as overdue, for a queue that probes do not pass. */

@@ -3,11 +3,14 @@ package io.cellgate.replication.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.runtime.ThreadSafe;
+
 /**
  * Paces a node's snapshots and old entries to one peer node. The rate rises until the link's round
  * trip does, and then falls, so that heartbeats and new entries find short queues. It also keeps to
  * the share of the {@link BackgroundThrottle}. See journal/slow-hosts.md.
  */
+@ThreadSafe
 public final class BulkPacer {
   /** A message of this size occupies a link of 20 Mbit/s for 26 ms. */
   public static final int MAX_MESSAGE_BYTES = 64 << 10;
@@ -68,7 +71,7 @@ public final class BulkPacer {
   }
 
   /** Returns how long a sender that has data must wait before it asks again, or 0. */
-  public long getWaitNanos(long now) {
+  public synchronized long getWaitNanos(long now) {
     long waitNanos = getLinkWaitNanos(now);
     if (nextThrottledTime <= now) {
       return waitNanos;
@@ -78,14 +81,14 @@ public final class BulkPacer {
   }
 
   /** Like {@link #getWaitNanos}, for data that commits wait for, which yields to no request. */
-  public long getLinkWaitNanos(long now) {
+  public synchronized long getLinkWaitNanos(long now) {
     long waitNanos = nextSendTime - now;
     limited |= waitNanos > 0;
     return waitNanos > 0 ? Math.clamp(waitNanos, BURST_NANOS / 2, MAX_WAIT_NANOS) : 0;
   }
 
   /** Like {@link #getWaitNanos}, but slower while the peer has too many unflushed entries. */
-  public long getEntryWaitNanos(long now) {
+  public synchronized long getEntryWaitNanos(long now) {
     return peerBacklogged && now < nextBackloggedTime ? BURST_NANOS : getWaitNanos(now);
   }
 
@@ -94,13 +97,13 @@ public final class BulkPacer {
   }
 
   /** Counts {@code bytes} as sent. If {@code urgent}, they count only against the link. */
-  public void recordFileChunk(long bytes, boolean urgent, long now) {
+  public synchronized void recordFileChunk(long bytes, boolean urgent, long now) {
     recordCost(urgent ? 0 : bytes * FILE_BYTE_COST_NANOS, now);
     recordLinkSend(bytes, now);
   }
 
   /** Counts {@code entryCount} entries of {@code bytes} as sent. */
-  public void recordEntries(int entryCount, long bytes, long now) {
+  public synchronized void recordEntries(int entryCount, long bytes, long now) {
     if (peerBacklogged) {
       nextBackloggedTime =
           Math.max(nextBackloggedTime, now - HealthMonitor.INTERVAL_NANOS)
@@ -116,7 +119,7 @@ public final class BulkPacer {
   }
 
   /** Counts {@code bytes} only against the link. */
-  public void recordLinkSend(long bytes, long now) {
+  public synchronized void recordLinkSend(long bytes, long now) {
     nextSendTime =
         Math.max(nextSendTime, now - BURST_NANOS) + (long) (bytes * 1e9 / bytesPerSecond);
   }

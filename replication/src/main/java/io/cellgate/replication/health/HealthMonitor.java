@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.ThreadSafe;
 import io.cellgate.replication.log.SharedLog;
 import io.cellgate.replication.peer.NodeRoutes;
 import java.util.ArrayList;
@@ -29,8 +30,8 @@ public final class HealthMonitor {
   private final BackgroundThrottle throttle;
   private final long incarnation;
   private final LongAdder slowCount;
-  private final Map<String, PeerNode> peersById = new LinkedHashMap<>();
-  private final Map<String, PeerSite> sitesByName = new LinkedHashMap<>();
+  @ThreadSafe private final Map<String, PeerNode> peersById = new LinkedHashMap<>();
+  @ThreadSafe private final Map<String, PeerSite> sitesByName = new LinkedHashMap<>();
   private final JitterEstimate jitter = new JitterEstimate();
   private final Runnable onSilence;
   private final SmoothedDelay diskDelay = new SmoothedDelay();
@@ -67,12 +68,12 @@ public final class HealthMonitor {
     loop.schedule(INTERVAL_NANOS, this::runCheck);
   }
 
-  public PeerNode getPeer(String nodeId) {
+  public synchronized PeerNode getPeer(String nodeId) {
     return peersById.computeIfAbsent(nodeId, _ -> new PeerNode(throttle, loop.nanoTime()));
   }
 
   /** Returns the site {@code name}, and records that it has the peer node {@code nodeId}. */
-  public PeerSite getSite(String name, String nodeId) {
+  public synchronized PeerSite getSite(String name, String nodeId) {
     PeerSite site =
         sitesByName.computeIfAbsent(name, _ -> new PeerSite(name, loop, routes, jitter, onSilence));
     site.addNode(nodeId, getPeer(nodeId));

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.ThreadSafe;
 import io.cellgate.replication.peer.NodeRoutes;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,7 +32,10 @@ public final class PeerSite {
   private final NodeRoutes routes;
   private final JitterEstimate jitter;
   private final Runnable onSilence;
-  private final Map<String, PeerNode> nodesById = new LinkedHashMap<>();
+
+  /** Partitions add to it only under the lock of the {@link HealthMonitor}. */
+  @ThreadSafe private final Map<String, PeerNode> nodesById = new LinkedHashMap<>();
+
   private boolean isCheckScheduled;
   private boolean hasNewMessage;
   private boolean isUnresponsive;

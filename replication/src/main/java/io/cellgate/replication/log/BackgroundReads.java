@@ -33,6 +33,10 @@ final class BackgroundReads {
   }
 
   <T> void submit(Callable<T> read, Consumer<T> callback) {
+    loop.runExclusively(() -> enqueueRead(read, callback));
+  }
+
+  private <T> void enqueueRead(Callable<T> read, Consumer<T> callback) {
     waiting.addLast(() ->
         loop.executeBlocking(
             read,

@@ -2,6 +2,9 @@ package io.cellgate.replication.log;
 
 import static io.cellgate.replication.ReplicationOptions.UNREAD_CACHE_FACTOR;
 
+import io.cellgate.core.runtime.ThreadSafe;
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * A node's budget for entries in memory. A replica may exceed its equal share until the node's
  * total exceeds the budget.
@@ -13,7 +16,7 @@ final class EntryCache {
   private final long budgetBytes;
   private int replicaCount;
   private long shareBytes;
-  private long totalBytes;
+  @ThreadSafe private final AtomicLong totalBytes = new AtomicLong();
 
   EntryCache(long budgetBytes) {
     this.budgetBytes = budgetBytes;
@@ -24,7 +27,7 @@ final class EntryCache {
   }
 
   void addBytes(long bytes) {
-    totalBytes += bytes;
+    totalBytes.addAndGet(bytes);
   }
 
   /** Returns how much a replica with {@code replicaBytes} should evict of what has been read. */
@@ -37,16 +40,17 @@ final class EntryCache {
   }
 
   boolean isBacklogFull(long unsyncedBytes) {
-    return totalBytes > UNREAD_CACHE_FACTOR * budgetBytes + MAX_BACKLOG_BYTES
+    return totalBytes.get() > UNREAD_CACHE_FACTOR * budgetBytes + MAX_BACKLOG_BYTES
         && unsyncedBytes > MAX_BACKLOG_BYTES / replicaCount;
   }
 
   private long computeExcessBytes(long replicaBytes, int factor) {
-    if (totalBytes <= factor * budgetBytes || replicaBytes <= factor * shareBytes) {
+    long usedBytes = totalBytes.get();
+    if (usedBytes <= factor * budgetBytes || replicaBytes <= factor * shareBytes) {
       return 0;
     }
     // A quarter more than needed amortizes shifting the replica's list.
     return Math.min(
-        totalBytes - factor * budgetBytes * 3 / 4, replicaBytes - factor * shareBytes * 3 / 4);
+        usedBytes - factor * budgetBytes * 3 / 4, replicaBytes - factor * shareBytes * 3 / 4);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.ThreadSafe;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.LogRetention;
@@ -52,7 +53,7 @@ public final class LogArchive {
   private final LongAdder failureCount;
 
   /** The last entry of each range is the base of its replica's log, or is in that log. */
-  private final Map<Integer, ArchivedRange> rangesByShard = new LinkedHashMap<>();
+  @ThreadSafe private final Map<Integer, ArchivedRange> rangesByShard = new LinkedHashMap<>();
 
   /** Those of the files from {@link #firstSequence} on. */
   private final Deque<Long> fileSizes = new ArrayDeque<>();
@@ -140,12 +141,12 @@ public final class LogArchive {
     return range != null && range.firstSequence() == section.range().firstSequence();
   }
 
-  @Nullable ArchivedRange findRange(int shard) {
+  synchronized @Nullable ArchivedRange findRange(int shard) {
     return rangesByShard.get(shard);
   }
 
   /** Forgets the entries of {@code shard}, which its log no longer continues. */
-  void removeRange(int shard) {
+  synchronized void removeRange(int shard) {
     rangesByShard.remove(shard);
   }
 

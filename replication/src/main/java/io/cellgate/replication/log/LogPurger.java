@@ -85,11 +85,13 @@ final class LogPurger {
   }
 
   void requestCheck() {
-    checkRequested = true;
-    if (!busy) {
-      busy = true;
-      loop.execute(this::runStep);
-    }
+    loop.runExclusively(() -> {
+      checkRequested = true;
+      if (!busy) {
+        busy = true;
+        loop.execute(this::runStep);
+      }
+    });
   }
 
   private void runStep() {

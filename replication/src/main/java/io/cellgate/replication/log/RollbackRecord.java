@@ -151,6 +151,12 @@ public final class RollbackRecord {
     }
   }
 
+  /** Returns whether {@link #setVerified} and {@link #update} would change nothing. */
+  public boolean isCurrent(int shard, boolean verified, long now) {
+    return verifiedShards.get(shard) == verified
+        && (!(changed || now >= refreshTime) || verifiedShards.isEmpty());
+  }
+
   /** Stores the log's durable state. A verified replica calls this before it relies on it. */
   public void update(long now, ClockMonitor clockMonitor) {
     boolean refreshDue = now >= refreshTime;

@@ -200,13 +200,25 @@ public final class PeerLinks {
       }
       long clockPosition = environment.clock().getPosition();
       connection.send(new Envelope(clockPosition, message));
+      if (environment.loop().isParallel()) {
+        environment
+            .loop()
+            .runExclusively(
+                () -> sendBatchIfDue(connection, message, environment.clock().getPosition()));
+      } else {
+        sendBatchIfDue(connection, message, clockPosition);
+      }
+      return true;
+    }
+
+    /** Lets the closed positions of the whole node follow {@code message}. */
+    private void sendBatchIfDue(Connection connection, Message message, long clockPosition) {
       long now = environment.loop().nanoTime();
       environment.closedPositions().recordMessage(message, now);
       ClosedPositionBatch batch = recipient.pollBatch(now, clockPosition);
       if (batch != null && connection.isWritable()) {
         connection.send(new Envelope(clockPosition, batch));
       }
-      return true;
     }
 
     void scheduleDial(long delayNanos) {

@@ -13,6 +13,7 @@ import java.util.HexFormat;
  *
  * @param listenAddress the address that every process binds; empty for its own host's
  * @param nodeCacheMebibytes a size, or {@link CacheSize#AUTOMATIC}
+ * @param nodeThreadCount 0 lets each node choose
  * @param routerThreadCount 0 for as many as the load needs, up to one per core
  * @param commitWait whether routers hold replies even while that is not cheap. Reads then wait for
  *     no failover under light load either. It is off by default because such writes take longer;
@@ -34,6 +35,7 @@ public record ClusterSettings(
     Duration linkRoundTrip,
     int nodeCacheMebibytes,
     int routerCacheMebibytes,
+    int nodeThreadCount,
     int routerThreadCount,
     int pacingIntervalMicros,
     boolean readLog,
@@ -65,6 +67,7 @@ public record ClusterSettings(
         linkRoundTrip,
         nodeCacheMebibytes,
         DEFAULT_ROUTER_CACHE_MEBIBYTES,
+        /* nodeThreadCount= */ 0,
         /* routerThreadCount= */ 0,
         DEFAULT_PACING_INTERVAL_MICROS,
         false,
@@ -100,6 +103,7 @@ public record ClusterSettings(
         roundTrip,
         nodeCacheMebibytes,
         routerCacheMebibytes,
+        nodeThreadCount,
         routerThreadCount,
         pacingIntervalMicros,
         readLog,

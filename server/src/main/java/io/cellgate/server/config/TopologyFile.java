@@ -96,6 +96,10 @@ public final class TopologyFile {
             .put("log_reserve_percent", settings.logReservePercent())
             .put("read_log", settings.readLog())
             .put("commit_wait", settings.commitWait());
+    // The previous release refuses the field, and must read the file after a rollback.
+    if (settings.nodeThreadCount() != 0) {
+      fields.put("node_threads", settings.nodeThreadCount());
+    }
     ClusterGeneration generation = findNewestGeneration(config);
     if (!generation.equals(ClusterGeneration.INITIAL)) {
       fields.put("cluster_generation", generation.toString());
@@ -216,6 +220,7 @@ public final class TopologyFile {
             fields.readInteger("node_cache_mib", CacheSize.AUTOMATIC, 0, 1 << 20),
             fields.readInteger(
                 "router_cache_mib", ClusterSettings.DEFAULT_ROUTER_CACHE_MEBIBYTES, 0, 1 << 16),
+            fields.readInteger("node_threads", 0, 0, 64),
             fields.readInteger("router_threads", 0, 0, 256),
             fields.readInteger(
                 "pacing_interval_us", ClusterSettings.DEFAULT_PACING_INTERVAL_MICROS, 0, 2000),

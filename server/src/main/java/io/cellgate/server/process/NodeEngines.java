@@ -65,9 +65,11 @@ final class NodeEngines implements AutoCloseable {
     this.rowCacheBytes = cacheBytes / 2;
   }
 
-  /** Returns the row cache of one of {@code loopCount} event loops, valid until {@link #close}. */
-  RowCache createRowCache(int loopCount) {
-    return new RowCache(rowCacheBytes / loopCount, rowCacheArena);
+  /**
+   * Returns the row cache of one of {@code partitionCount} partitions, valid until {@link #close}.
+   */
+  RowCache createRowCache(int partitionCount) {
+    return new RowCache(rowCacheBytes / partitionCount, rowCacheArena);
   }
 
   /** A replica that has its node's id keeps the path of format 1. */

@@ -35,11 +35,12 @@ public final class NodeSnapshot {
     this.data = node.getData();
     this.topology = node.cluster.getTopology();
     this.statuses = statuses;
-    this.memory =
-        new MemorySnapshot(
-            process,
-            node.cluster.getNetwork(),
-            object -> SHARED_CLASSES.contains(object.getClass()));
+    this.memory = new MemorySnapshot(process, node.cluster.getNetwork(), NodeSnapshot::isShared);
+  }
+
+  /** Returns whether {@code object} is of the cluster, which a node reaches but does not own. */
+  static boolean isShared(Object object) {
+    return SHARED_CLASSES.contains(object.getClass());
   }
 
   public static @Nullable NodeSnapshot tryCreate(SimulatedNode node) {

@@ -37,6 +37,7 @@ public final class SimulatedCluster {
   private final SplittableRandom random;
   private final SimulatedPlacement placement;
   private Topology topology;
+  private Partitioning partitioning = Partitioning.UNDIVIDED;
   private final Counters counters = new Counters();
   private final AcknowledgedOnTwoSites durabilityCheck = new AcknowledgedOnTwoSites();
   private final List<SinglePrimary> primaryChecks;
@@ -117,6 +118,15 @@ public final class SimulatedCluster {
         .skip(1)
         .findFirst()
         .orElse(0L);
+  }
+
+  /** Applies to the nodes that start from now on. */
+  public void setPartitioning(Partitioning newPartitioning) {
+    partitioning = newPartitioning;
+  }
+
+  Partitioning getPartitioning() {
+    return partitioning;
   }
 
   public SimulatedPlacement getPlacement() {

@@ -1,6 +1,7 @@
 package io.cellgate.simulation.cluster;
 
 import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.PartitionedLoop;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.replication.LogCorruptedException;
@@ -144,24 +145,25 @@ public final class SimulatedNode extends Member {
     Disk recordDisk = rollbackRecord.attach(process, _ -> {});
     boolean createCluster = firstStart;
     firstStart = false;
+    PartitionedLoop loop = cluster.getPartitioning().createLoop(process, cluster.getCounters());
     Node node =
         new Node(
             cluster.getTopology(),
             getMachine().getId(),
-            process,
+            loop,
             network,
             clock,
             CounterProgram::decodeProgram,
             cluster.getConfig().nodeLimits(),
             // Room for a few rows, so that others are evicted and read from the disk.
-            new RowCache(1 << 10),
+            _ -> new RowCache(1 << 10),
             cluster.getCounters());
     NodeReplication replication =
         NodeReplication.openWithShards(
             new NodeReplication.Environment(
                 cluster.getTopology(),
                 getMachine().getId(),
-                process,
+                loop,
                 clock,
                 logDisk,
                 recordDisk,

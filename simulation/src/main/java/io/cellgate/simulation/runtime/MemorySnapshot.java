@@ -20,6 +20,7 @@ public final class MemorySnapshot {
           SimulatedProcess.class,
           SimulatedNetwork.class,
           SimulatedConnection.class,
+          RaceDetector.class,
           Counters.class,
           LongAdder.class);
 
@@ -46,8 +47,11 @@ public final class MemorySnapshot {
     roots.add(process.getPendingWork());
     roots.add(network.getAttachment(process));
     connections.forEach(connection -> roots.add(connection.getHandler()));
-    heap =
-        new HeapSnapshot(roots, isShared.or(object -> SHARED_CLASSES.contains(object.getClass())));
+    heap = new HeapSnapshot(roots, isShared.or(MemorySnapshot::isShared), _ -> false);
+  }
+
+  static boolean isShared(Object object) {
+    return SHARED_CLASSES.contains(object.getClass());
   }
 
   public boolean canRevert() {

@@ -7,6 +7,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.peer.PeerLinks;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Message;
+import io.cellgate.transport.PartitionedNetwork;
 import io.cellgate.transport.Service;
 import io.cellgate.transport.multiplex.ChannelFrame;
 import java.util.ArrayDeque;
@@ -95,7 +96,7 @@ final class SimulatedConnection implements Connection {
     if (scheduler.isTracing()) {
       scheduler.trace(localMachine.getId() + " > " + remoteMachine.getId() + " " + message);
     }
-    Message body = message instanceof ChannelFrame frame ? frame.body() : message;
+    Message body = getSource(message instanceof ChannelFrame frame ? frame.body() : message);
     if (network.isDropped(body)) {
       return;
     }
@@ -119,6 +120,12 @@ final class SimulatedConnection implements Connection {
     }
     transmitMessage(writer.getBuffer(), writer.getSize(), channelId, sendTime);
     network.notifySend(sender, remoteMachine, body);
+  }
+
+  private static Message getSource(Message message) {
+    return message instanceof PartitionedNetwork.EncodedMessage encoded
+        ? encoded.source()
+        : message;
   }
 
   @Override

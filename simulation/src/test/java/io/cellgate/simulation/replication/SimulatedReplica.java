@@ -3,6 +3,7 @@ package io.cellgate.simulation.replication;
 import io.cellgate.core.file.MemoryFiles;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.PartitionedLoop;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryConflictException;
@@ -13,12 +14,16 @@ import io.cellgate.replication.RetentionStatus;
 import io.cellgate.simulation.replication.ChecksumStateMachine.State;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.MemorySnapshot;
+import io.cellgate.simulation.runtime.RaceDetector;
 import io.cellgate.simulation.runtime.SimulatedDisk;
+import io.cellgate.simulation.runtime.SimulatedPhases;
 import io.cellgate.simulation.runtime.SimulatedProcess;
+import io.cellgate.transport.PartitionedNetwork;
 import io.cellgate.transport.multiplex.Multiplexer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 
 /** One node of a {@link SimulatedShard}: its machine, its disks, its process and its replica. */
 final class SimulatedReplica {
@@ -52,6 +57,7 @@ final class SimulatedReplica {
   private long revertPosition;
   private NodeReplication replication;
   private Multiplexer multiplexer;
+  private PartitionedLoop loop;
   private Multiplexer.Endpoint endpoint;
 
   /** Whether the disk may hold a replica that has been removed. */
@@ -114,11 +120,12 @@ final class SimulatedReplica {
         new PositionClock(
             process::nanoTime, machine::readWallClock, shard.topology.getInitialPosition());
     counters = new Counters();
+    loop = createLoop(process);
     NodeReplication.Environment environment =
         new NodeReplication.Environment(
             shard.topology,
             getId(),
-            process,
+            loop,
             clock,
             disk.attach(process, this::recordSyncedPositions),
             rollbackRecord.attach(process, _ -> {}),
@@ -173,9 +180,23 @@ final class SimulatedReplica {
     if (spec != null && endpoint == null) {
       Multiplexer.Endpoint opened = multiplexer.openEndpoint(spec.id());
       stateMachine = new ChecksumStateMachine(this, machine.getProcess(), clock, shard.invariants);
-      log = stateMachine.start(replication.createLogFactory(spec, shard.drawKnownVoters(), opened));
+      log =
+          stateMachine.start(
+              replication.createLogFactory(
+                  spec, shard.drawKnownVoters(), new PartitionedNetwork(loop, opened)));
       endpoint = opened;
     }
+  }
+
+  private PartitionedLoop createLoop(SimulatedProcess process) {
+    if (!shard.usesParallelPhases) {
+      return PartitionedLoop.createUndivided(process);
+    }
+    RaceDetector detector = new RaceDetector(/* samplingInterval= */ 0, _ -> false);
+    return new PartitionedLoop(
+        process,
+        2,
+        new SimulatedPhases(process, /* parallelPercent= */ 100, detector, new LongAdder()));
   }
 
   private void recordSyncedPositions(byte[] bytes) {

@@ -59,6 +59,10 @@ final class SimulatedShard {
 
   int snapshotChunkCount = 20;
   int snapshotChunkBytes = 1000;
+
+  /** Whether the processes that start later poll in parallel phases. */
+  boolean usesParallelPhases;
+
   boolean corruptionExpected;
   boolean conflictExpected;
   private boolean writing;

@@ -1,0 +1,53 @@
+# A node on several cores
+
+A node had one event loop. On a quiet machine of 32 cores, six node loops were 90% busy at 180,000 reads/s, and at 250,000 with experimental savings.
+More nodes are no answer: at 60,000 reads/s, 24 cost 2.2 times the CPU of six. A thread that has slept for a millisecond has cold caches, so the cost is per start of a thread or code path.
+One RocksDB `get` took 138 µs alone after such a sleep, 34 µs in batches of 64, and 15 µs continuously. A second thread must therefore get large batches, and only when one is not enough.
+
+The node must also open the data of 1750bcff, run beside it, and roll back to it.
+
+## Options
+
+Only the last was built. The figures of the first two are from earlier experiments, and the others were compared by reading the code.
+
+| Option | For | Against |
+|---|---|---|
+| Twelve processes | No code | Each pays for passes, syncs, sockets and compilation with half the batch: 5.3 to 5.6 cores where six used 3.3 to 4.4 |
+| Stages: sockets, decoding and RocksDB on other threads | No replica changes threads | They are 35% of a saturated loop, so the gain is at most 1.55 times |
+| Independent loops with a log each | Nothing is shared | A sync per loop; new files, so no rollback; a migration whenever the count changes |
+| Independent loops that exchange messages with a network stage and a log stage | Scales furthest. A long task delays one partition | Every request crosses threads twice, and each crossing is a start or a tick. All that spans replicas becomes a protocol: the log's writer, purger and archive, clock alarms, health, closed-position batches, reports, change lists, copies, 29 budgets and every admin request |
+| Independent loops under a read-write lock | Code that spans replicas stays | About 1,000 exclusive sections a second, each of which stops and wakes every thread |
+| A parallel loop over each queue's slice | No partitions; one scheduler | Six barriers per write cycle, each for 100 to 700 µs of work |
+| **One loop that runs its partitions in fork-join phases** | Code that spans replicas stays as it is. No crossing below a core's load. The wire and the files do not change | The serial part bounds the gain. A thread that loses its core delays the whole phase |
+
+## How it works
+
+`PartitionedLoop` wraps the node's loop. Each replica belongs to a `Partition`, which has its own queues of reads, statements and applies, and its own row cache.
+Replicas get their partitions in turn when they start. Nothing stored depends on that, so a node restarts with any count.
+
+Sockets, decoding, timers, the log and admin requests run on the loop's thread, *exclusively*: no partition runs meanwhile. While one core is enough, the partitions' tasks run directly, in the order of an undivided loop.
+Once they take over half of the time, or 2 ms in a row, they are queued instead. A leaky bucket decides that after each task. A *phase* then runs each partition's queue until it is empty, so one start covers a message, its poll, the apply and the replies.
+
+The loop runs the partitions itself, one after another, unless it expects the rest to take at least 1.4 ms. It then wakes one thread per 0.7 ms, and all take partitions until none is left.
+The expectation is the mean of earlier phases with a similar number of tasks, corrected after each partition. More load makes passes longer, and a longer pass gets more threads at once.
+A thread that is slow to wake finds nothing left, and delays nobody.
+
+In a parallel phase the node's state is read-only, with three exceptions.
+
+| Mechanism | For |
+|---|---|
+| `emitOutput`: runs at the end of the phase, in order | Messages, which `PartitionedNetwork` encodes in the phase; timers; the rollback-detection record, which so still precedes each acknowledgement |
+| `runExclusively`: runs after all outputs | The log's queue, poll requests, disk reads, reports, closed-position batches, the release of a permit, clock alarms |
+| `@ThreadSafe`: a lock or an atomic | Budgets and rate limits, which must answer at once. They stay node-wide, so no limit shrinks with the number of partitions |
+
+A clock step that a replica finds in a parallel phase pauses that replica at once, and raises the node's alarm at the end of the phase. Every other replica checks the clocks before it acts, as it did before.
+A partition that is stuck stops the whole node, which then renews no lease.
+
+With one partition there are no phases, and every call goes to the loop as before.
+
+## Finding races
+
+No order of the partitions differs from real threads, as long as they keep those rules. So the simulator runs a phase's partitions one by one in a random order, and checks the rules separately:
+`RaceDetector` copies the heap before a partition runs, and fails the seed when two partitions have changed one field that is not `@ThreadSafe`, even in different phases.
+It does not see static fields, native memory, or a field that one partition changes and another only reads. `PartitionStressTest` and `NodeThreadsIT` run real threads.
+
