@@ -6,9 +6,11 @@ It also answers the echoes of other hosts. Echoes are open-loop, and go to the p
 
 import argparse
 import asyncio
+import contextlib
 import itertools
 import json
 import os
+import re
 import shutil
 import struct
 import time
@@ -18,6 +20,8 @@ from pathlib import Path
 ECHO_FORMAT = struct.Struct("d92x")
 ECHOES_PER_SECOND = 200
 RECONNECT_SECONDS = 1
+THREAD_INTERVAL_SECONDS = 5
+MIN_RECORDED_THREAD_NANOS = 20_000_000
 PROCESS_KINDS = ("node", "router", "bench", "export", "verify")
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
@@ -73,8 +77,20 @@ def read_cpu_seconds(stat_file: Path) -> float:
     return (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
 
 
-def read_process_usage() -> dict[str, dict]:
-    """Returns the kind, CPU seconds and resident bytes of each cellgate process, by process id."""
+def read_thread_seconds(directory: Path) -> dict[str, list]:
+    """Returns the name, the running seconds and the seconds spent waiting for a core, by thread id."""
+    threads = {}
+    for task in (directory / "task").iterdir():
+        with contextlib.suppress(OSError):
+            run_nanos, wait_nanos, _ = map(int, (task / "schedstat").read_text().split())
+            if run_nanos >= MIN_RECORDED_THREAD_NANOS:
+                name = re.sub(r"(-[abc])?[-#:]?\d+", "", (task / "comm").read_text().strip())
+                threads[task.name] = [name, round(run_nanos / 1e9, 2), round(wait_nanos / 1e9, 2)]
+    return threads
+
+
+def read_process_usage(includes_threads: bool) -> dict[str, dict]:
+    """Returns the kind, CPU seconds, threads and resident bytes of each cellgate process, by process id."""
     processes = {}
     for directory in Path("/proc").glob("[0-9]*"):
         try:
@@ -84,6 +100,7 @@ def read_process_usage() -> dict[str, dict]:
                 processes[directory.name] = {
                     "kind": kind,
                     "cpu_seconds": read_cpu_seconds(directory / "stat"),
+                    "threads": read_thread_seconds(directory) if includes_threads else {},
                     "resident_bytes": int((directory / "statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE"),
                 }
         except (OSError, IndexError, UnicodeDecodeError):
@@ -115,7 +132,7 @@ async def print_samples(echo_client: EchoClient, data_directory: Path) -> None:
         sample = {
             "time": time.time(),
             "host": await asyncio.to_thread(read_host_usage, data_directory),
-            "processes": await asyncio.to_thread(read_process_usage),
+            "processes": await asyncio.to_thread(read_process_usage, round(time.time()) % THREAD_INTERVAL_SECONDS == 0),
             "echo_micros": echo_client.take_latencies(),
         }
         print(json.dumps(sample, separators=(",", ":")), flush=True)

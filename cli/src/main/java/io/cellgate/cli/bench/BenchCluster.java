@@ -1,8 +1,10 @@
 package io.cellgate.cli.bench;
 
+import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.server.config.Secrets;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.type.SqlType;
@@ -17,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +45,30 @@ public final class BenchCluster {
     return new Target(
         new ConnectionFactory(driver, properties),
         new ClientSettings(user, password, authorityFile),
-        config.getRouters().stream()
-            .map(router -> new RouterAddress(router.site(), router.host(), router.mysqlPort()))
-            .toList(),
+        config.getRouters().stream().map(BenchCluster::getAddress).toList(),
         shardCount,
         key -> ShardHash.getShard(SqlType.BIGINT, key, shardCount));
+  }
+
+  /** Returns {@code target} with only the routers {@code ids}. */
+  public static Target selectRouters(Target target, ClusterConfig config, List<String> ids) {
+    List<ProcessConfig> routers = ids.stream().distinct().map(config::getProcess).toList();
+    for (ProcessConfig process : routers) {
+      if (!process.isRouter()) {
+        throw new CommandException(
+            "--router must name routers, but '" + process.id() + "' is a node");
+      }
+    }
+    return new Target(
+        target.connectionFactory(),
+        target.clientSettings(),
+        routers.stream().map(BenchCluster::getAddress).toList(),
+        target.shardCount(),
+        target.shardFunction());
+  }
+
+  private static RouterAddress getAddress(ProcessConfig router) {
+    return new RouterAddress(router.site(), router.host(), router.mysqlPort());
   }
 
   /** Returns the usage of each process that answered, by process id and pid. */

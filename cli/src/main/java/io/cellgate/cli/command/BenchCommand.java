@@ -137,6 +137,13 @@ final class BenchCommand implements Callable<Integer> {
   private @Nullable List<String> sites;
 
   @Option(
+      names = "--router",
+      paramLabel = "ID",
+      split = ",",
+      description = "The routers that this machine's clients use; by default, all.")
+  private @Nullable List<String> routerIds;
+
+  @Option(
       names = "--client-count",
       paramLabel = "N",
       defaultValue = "1",
@@ -178,9 +185,14 @@ final class BenchCommand implements Callable<Integer> {
         new Dataset(buyerCount, clientIndex, clientCount, trafficOptions.getKeySkew());
     ScenarioOptions fault = scenarioOptions.createOptions(duration);
     if (fault != null
-        && (clientCount > 1 || sites != null || loadOnly || rateFile != null || noAdmin)) {
+        && (clientCount > 1
+            || sites != null
+            || routerIds != null
+            || loadOnly
+            || rateFile != null
+            || noAdmin)) {
       throw new CommandException(
-          "--scenario excludes --client-count, --site, --load-only, --rate-file and --no-admin");
+          "--scenario excludes --client-count, --site, --router, --load-only, --rate-file and --no-admin");
     }
     Duration defaultDuration =
         fault == null ? DEFAULT_DURATION : Duration.ofSeconds(fault.endSecond());
@@ -198,6 +210,9 @@ final class BenchCommand implements Callable<Integer> {
             startTime,
             trafficOptions.createOptions());
     Target target = driverOptions.createTarget(config);
+    if (routerIds != null) {
+      target = BenchCluster.selectRouters(target, config, routerIds);
+    }
     ScenarioRun scenario =
         fault == null ? null : new ScenarioRun(fault, options, target, config, admin);
     PrintWriter progress = spec.commandLine().getErr();

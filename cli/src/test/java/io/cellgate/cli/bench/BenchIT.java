@@ -25,6 +25,7 @@ import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,7 +39,13 @@ class BenchIT {
     List<Tasks.Task> clients =
         List.of(
             () -> runClient(0, "--driver=mariadb", "--no-admin", "--strong-read-share=0.2"),
-            () -> runClient(1, "--driver=mysql", "--pool=per-class", "--read-keys=owned"));
+            () ->
+                runClient(
+                    1,
+                    "--driver=mysql",
+                    "--pool=per-class",
+                    "--read-keys=owned",
+                    "--router=router-b-0,router-c-0"));
     Tasks.runAll(clients, List.of());
     Path mergedFile = directory.resolve("merged.json");
 
@@ -121,10 +128,9 @@ class BenchIT {
         .contains("Raise the limit on open files");
   }
 
-  private void runClient(
-      int clientIndex, String driverOption, String secondOption, String thirdOption) {
-    cluster
-        .runCommand(
+  private void runClient(int clientIndex, String... options) {
+    Stream<String> arguments =
+        Stream.of(
             "bench",
             "--buyers=3000",
             "--read-rate=400",
@@ -132,10 +138,9 @@ class BenchIT {
             "--duration=4s",
             "--client-count=2",
             "--client-index=" + clientIndex,
-            driverOption,
-            secondOption,
-            thirdOption,
-            "--output=" + getOutputFile(clientIndex))
+            "--output=" + getOutputFile(clientIndex));
+    cluster
+        .runCommand(Stream.concat(arguments, Stream.of(options)).toArray(String[]::new))
         .requireSuccess();
   }
 
