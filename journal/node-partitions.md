@@ -51,3 +51,27 @@ No order of the partitions differs from real threads, as long as they keep those
 `RaceDetector` copies the heap before a partition runs, and fails the seed when two partitions have changed one field that is not `@ThreadSafe`, even in different phases.
 It does not see static fields, native memory, or a field that one partition changes and another only reads. `PartitionStressTest` and `NodeThreadsIT` run real threads.
 
+
+All 59 scenario classes that were run with two or three partitions and the detector passed. The fields that phases changed in them belong to about 100 classes, each of one replica or one partition.
+
+## Beside 1750bcff
+
+1750bcff created and loaded a cluster of 20 shards. Four of its six nodes then restarted with four partitions and every phase parallel. That release's `verify` passed for 45 s, with cut-off sites and paused primaries.
+The four then ran 1750bcff again, and its `bench` reconciled the data.
+
+The same `verify` failed twice for low availability, with no wrong answer, on four cores that a dozen other busy processes shared. It was not run there without partitions.
+
+## The first version always used phases
+
+One run each on a quiet machine of 32 cores: 256 shards, six nodes, 2,000,000 buyers, 12 s after a warmup of 25 s. Both builds lack the row cache outside the heap and the write cycle.
+
+| Reads/s | Build | Node loops | Helpers | Routers' loops | Point read p50; p99, ms |
+|---|---|---|---|---|---|
+| 180,000 | One loop | 5.17 cores, the busiest 0.89 | | 8.72 | 3.6; 16.2 |
+| 180,000 | Eight partitions | 5.23, 0.88 | 0.51 | 8.79 | 3.5; 13.3 |
+| 240,000 | Eight partitions | 4.81, 0.82 | 1.74 | 10.88, saturated | 13; 241 |
+
+So the nodes carried a third more than one loop could, on 6.6 cores, but paid 11% more where one loop still sufficed. Two likely causes were removed together, without measuring either:
+each partition had its own copies of the decoded programs, and a serial phase went through the code of messages, polls, applies and reads eight times instead of once. The programs are now shared, and tasks run directly below half a core.
+
+In a profile of one saturated node at 36,000 reads/s, on a slower machine, 64% of the loop's time was in partitions. That bounds the gain at 1.9 times with four threads, and 2.3 with eight.

@@ -37,6 +37,9 @@ Nothing had corrected the wall clock of `c-0`, so it had no proof, although its 
 A step of any clock and the gains of two peers in one interval are now a proof too. The seed passes with it, and has the same schedule up to that proof.
 The first version failed `twoReturningPeersDoNotRepeatTheProofOfASuspension`: a returning site brings a position step of its own. So, as in [R219](R219-returning-peer-reopens-refuted-alarm.md), a peer's gain counts only until 2 s after the first end of an alarm in its interval.
 
+Whether that seed passes still depends on a few milliseconds. With an early version of [partitions](../node-partitions.md), only one node of site a had answered `c-1` when `b-0` and `b-1` refuted its alarm, and the seed failed again.
+Four of the shard's five machines had missed about the same time, which is the remaining case below.
+
 **Rejected.** A new clock id after each proof would need no field, but by reading it loses the evidence of peers' memory in a later revert. Letting every gain veto fails two new tests: one peer whose monotonic clock jumps makes all others unverified, and a returning peer repeats a suspension that has been handled.
 
 **Cost.** Machines that are suspended together no longer verify each other once they have seen a gain. If three of a shard's replicas are unverified, its next election needs all five.
