@@ -3,7 +3,10 @@ package io.cellgate.sql.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.plan.Operation;
@@ -27,6 +30,12 @@ import org.jspecify.annotations.Nullable;
  * group and sort their rows. Its caller sends the requests, from an event loop or a worker.
  */
 public final class QueryStages implements RowSource {
+  /** With fewer shards, short first pages would save less than another round trip costs. */
+  private static final int MIN_SHARDS_FOR_SHORT_PAGES = 8;
+
+  /** If more shards run out of rows, the order follows the shard key, and all are asked at once. */
+  private static final int ON_DEMAND_BATCH_COUNT = 4;
+
   private final Operation.Query query;
   private final @Nullable Object[] parameters;
   private final QueryMemory memory;
@@ -35,6 +44,9 @@ public final class QueryStages implements RowSource {
   private final int maxBatchBytes;
   private @Nullable GroupMerge groups;
   private byte @Nullable [] lastLockedKey;
+
+  /** For this many more batches, only a shard that has run out of rows is asked for a page. */
+  private int onDemandBatchCount;
 
   /**
    * What one run reads.
@@ -150,8 +162,10 @@ public final class QueryStages implements RowSource {
   public Batch createBatch() {
     Batch batch = new Batch();
     long freeBytes = maxBatchBytes;
+    boolean isOnDemand = onDemandBatchCount > 0;
+    onDemandBatchCount -= isOnDemand ? 1 : 0;
     for (ShardStream stream : streams) {
-      ShardRequest request = stream.getRequestToSend();
+      ShardRequest request = stream.getRequestToSend(isOnDemand);
       if (request == null) {
         batch.isLast &= stream.isFinished();
       } else if (stream.getMaxPageBytes() > freeBytes && !batch.streams.isEmpty()) {
@@ -186,12 +200,42 @@ public final class QueryStages implements RowSource {
     @Nullable Object[] selected = program.selectParameters(parameters);
     int pageBytes =
         spansByShard.size() > 1 ? maxBatchBytes / spansByShard.size() : DeferredPages.NO_LIMIT;
+    long firstPageRowCount = chooseFirstPageRowCount(options, context);
+    onDemandBatchCount = firstPageRowCount == 0 ? 0 : ON_DEMAND_BATCH_COUNT;
     spansByShard.forEach((shard, spans) -> {
-      byte[] arguments = new ScanArguments(pageLimits, options.rowLimit, spans, selected).encode();
+      byte[] arguments =
+          new ScanArguments(
+                  pageLimits,
+                  options.rowLimit,
+                  spans,
+                  selected,
+                  Warnings.UNKNOWN_ROW_NUMBER,
+                  firstPageRowCount)
+              .encode();
       streams.add(
           new ShardStream(
               new ShardRequest(shard, program.bytes(), arguments, null), pageBytes, memory));
     });
+  }
+
+  /**
+   * Returns how many rows a shard needs for its part of a merged LIMIT, or 0 for full pages. That
+   * part is a Poisson variable if the order is independent of the shard key, and exceeds the result
+   * on one shard in 10,000 at most. See journal/short-first-pages.md.
+   */
+  private long chooseFirstPageRowCount(Options options, ExecutionContext context) {
+    int shardCount = options.spansByShard.size();
+    if (shardCount < MIN_SHARDS_FOR_SHORT_PAGES
+        || context.session() instanceof Transaction
+        || !(query.program().rowOutput() instanceof Projection projection)
+        || projection.distinct()
+        || !hasSortedPages()
+        || !ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_9)) {
+      return 0;
+    }
+    double meanCount = (double) options.rowLimit / shardCount;
+    long rowCount = (long) Math.ceil(meanCount + 4 * Math.sqrt(meanCount) + 2);
+    return rowCount < Math.min(options.rowLimit, ShardProgram.MAX_KEYS_PER_PAGE) ? rowCount : 0;
   }
 
   private boolean hasSortedPages() {

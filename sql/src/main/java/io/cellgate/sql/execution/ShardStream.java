@@ -43,10 +43,11 @@ final class ShardStream implements RowSource {
 
   /**
    * Returns null if the shard has sent its last page, or if enough is waiting already: a whole
-   * page, or any row if its pages are large.
+   * page, or any row if its pages are large or {@code isOnDemand}.
    */
-  @Nullable ShardRequest getRequestToSend() {
-    boolean hasCapacity = maxPageBytes > defaultPageBytes ? isRowNeeded : pages.size() < 2;
+  @Nullable ShardRequest getRequestToSend(boolean isOnDemand) {
+    boolean hasCapacity =
+        (isOnDemand || maxPageBytes > defaultPageBytes) ? isRowNeeded : pages.size() < 2;
     return hasCapacity ? nextRequest : null;
   }
 

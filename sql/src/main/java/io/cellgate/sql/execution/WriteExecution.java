@@ -115,7 +115,7 @@ abstract class WriteExecution extends StepwiseExecution {
     addRequest(
         shard,
         program,
-        new ScanArguments(getPageLimits(program), rowLimit, spans, parameters, firstRowNumber)
+        new ScanArguments(getPageLimits(program), rowLimit, spans, parameters, firstRowNumber, 0)
             .encode());
   }
 
@@ -229,15 +229,15 @@ abstract class WriteExecution extends StepwiseExecution {
   /** Returns the continuation of a request that has more rows to write, or null. */
   private byte @Nullable [] addPage(int shard, Page page) {
     warnings.addFromPage(page.output());
-    List<Long> ids =
-        addOutput(shard, new ByteReader(page.output())).stream()
-            .filter(id -> id > 0 || keepsLockedId(-id))
-            .map(Math::abs)
-            .toList();
-    memory.addBytes((long) ids.size() * Long.BYTES);
-    unclaimedIds.addAll(ids);
+    int previousCount = unclaimedIds.size();
+    for (long id : addOutput(shard, new ByteReader(page.output()))) {
+      if (id > 0 || keepsLockedId(-id)) {
+        memory.addBytes(Long.BYTES);
+        unclaimedIds.add(Math.abs(id));
+      }
+    }
     boolean isDeferred = Arrays.equals(page.continuation(), WriteResult.COMMIT_DEFERRED);
-    isCommitDeferred |= isDeferred || !ids.isEmpty();
+    isCommitDeferred |= isDeferred || unclaimedIds.size() > previousCount;
     return isDeferred ? null : page.continuation();
   }
 

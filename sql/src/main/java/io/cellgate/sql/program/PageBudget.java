@@ -27,6 +27,10 @@ public final class PageBudget {
     remainingBytes -= byteCount;
   }
 
+  void endPage() {
+    remainingBytes = 0;
+  }
+
   public boolean isExhausted() {
     return remainingKeys <= 0 || remainingBytes <= 0 || hasProducedTooMuch.getAsBoolean();
   }

@@ -71,7 +71,10 @@ final class ProjectionPage implements PageWriter {
     budget.chargeOutput(encoded.length() + sortKey.length + encoded.distinctKey().length);
     if (topRows == null) {
       encoded.writeTo(output);
-      return ++rowCount < arguments.rowLimit();
+      if (++rowCount == arguments.firstPageRowCount()) {
+        budget.endPage();
+      }
+      return rowCount < arguments.rowLimit();
     }
     topRows.addRow(encoded);
     byte[] pageCutoffKey = topRows.getCutoffKey();

@@ -13,16 +13,19 @@ import org.jspecify.annotations.Nullable;
  * @param rowLimit the most rows of this shard that the router can use
  * @param spans what to visit of the first table, in order
  * @param firstRowNumber what the messages of an UPDATE call the first row that it examines
+ * @param firstPageRowCount a page ends when the query has output this many rows, unless it is 0.
+ *     The router expects to need no more
  */
 public record ScanArguments(
     PageLimits pageLimits,
     long rowLimit,
     List<KeySpan> spans,
     @Nullable Object[] parameters,
-    long firstRowNumber) {
+    long firstRowNumber,
+    long firstPageRowCount) {
   public ScanArguments(
       PageLimits pageLimits, long rowLimit, List<KeySpan> spans, @Nullable Object[] parameters) {
-    this(pageLimits, rowLimit, spans, parameters, Warnings.UNKNOWN_ROW_NUMBER);
+    this(pageLimits, rowLimit, spans, parameters, Warnings.UNKNOWN_ROW_NUMBER, 0);
   }
 
   public byte[] encode() {
@@ -30,7 +33,11 @@ public record ScanArguments(
     writer.writeVarInt(pageLimits.keyCount()).writeVarInt(pageLimits.byteCount());
     writer.writeVarLong(rowLimit).writeList(spans, KeySpan::writeTo);
     Values.writeAll(writer, parameters);
-    return writer.writeVarLong(firstRowNumber).toByteArray();
+    writer.writeVarLong(firstRowNumber);
+    if (firstPageRowCount > 0) {
+      writer.writeLong(firstPageRowCount);
+    }
+    return writer.toByteArray();
   }
 
   /** Returns the encoded {@code arguments} with their limit on keys divided by {@code divisor}. */
@@ -49,6 +56,8 @@ public record ScanArguments(
         reader.readVarLong(),
         reader.readList(KeySpan::readFrom),
         Values.readAll(reader),
-        reader.readVarLong());
+        reader.readVarLong(),
+        // Otherwise at most the four bytes of DeferredPages follow.
+        reader.getRemaining() >= Long.BYTES ? reader.readLong() : 0);
   }
 }
