@@ -345,7 +345,7 @@ final class Session implements CommandHandler {
     if (nextOffset < payload.length) {
       if (!connection.allowsMultiStatements()) {
         // The semicolon can be in the body of a trigger or routine, which is error 1235.
-        parseTemplate(normalized, payload, offset);
+        parseTemplate(normalized);
         throw SqlError.SYNTAX.toException(
             "The query has several statements, but the client did not enable multi-statements");
       }
@@ -365,8 +365,8 @@ final class Session implements CommandHandler {
     }
   }
 
-  private StatementTemplate parseTemplate(NormalizedStatement normalized, byte[] text, int offset) {
-    ParseCost cost = ParseCost.measureStatement(text, offset, normalized.getNextOffset());
+  private StatementTemplate parseTemplate(NormalizedStatement normalized) {
+    ParseCost cost = normalized.getParseCost();
     setParseBytes(cost.getParsingBytes());
     StatementTemplate template = server.statements.getTemplate(normalized, state.getDatabase());
     setParseBytes(cost.getRetainedBytes());
@@ -385,7 +385,7 @@ final class Session implements CommandHandler {
 
   private void executeNormalized(
       NormalizedStatement normalized, byte[] text, int offset, boolean startsCommand) {
-    StatementTemplate template = parseTemplate(normalized, text, offset);
+    StatementTemplate template = parseTemplate(normalized);
     if (startsCommand && !admitCommand(template)) {
       return;
     }

@@ -53,6 +53,21 @@ final class Lexer {
     return type;
   }
 
+  /** Returns whether the token is {@code word}, and no comment has left state behind it. */
+  boolean isAtPlainWord(String word) {
+    return type == TokenType.WORD
+        && matches(text, start, end, word)
+        && !inVersionedComment
+        && hints.equals(Hints.NONE);
+  }
+
+  /** Continues as an earlier lexer did that had the same text through {@link #isAtPlainWord}. */
+  void skipThroughWord(int wordStart, int wordEnd) {
+    start = wordStart;
+    end = wordEnd;
+    type = TokenType.WORD;
+  }
+
   int getStart() {
     return start;
   }

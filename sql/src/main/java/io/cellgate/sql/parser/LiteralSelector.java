@@ -72,6 +72,23 @@ final class LiteralSelector {
     this.text = text;
   }
 
+  /** Returns a selector in this state, for {@code otherText} that is equal so far. */
+  LiteralSelector copyFor(byte[] otherText) {
+    LiteralSelector copy = new LiteralSelector(otherText);
+    copy.started = started;
+    copy.cacheable = cacheable;
+    copy.isSet = isSet;
+    copy.extracting = extracting;
+    copy.depth = depth;
+    copy.precedesVariableName = precedesVariableName;
+    copy.precedesJsonPath = precedesJsonPath;
+    copy.constantDepth = constantDepth;
+    copy.outerStates = outerStates;
+    copy.wordStart = wordStart;
+    copy.wordEnd = wordEnd;
+    return copy;
+  }
+
   /** Returns whether the statement is of a kind that is cached by shape. */
   boolean isCacheable() {
     return cacheable;

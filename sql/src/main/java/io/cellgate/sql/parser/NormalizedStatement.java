@@ -9,6 +9,7 @@ public final class NormalizedStatement {
   private final byte[] text;
   private final int offset;
   private final int nextOffset;
+  private final int tokenCount;
   private final @Nullable StatementShape shape;
   private final List<Literal> parameters;
   private final @Nullable String positionToken;
@@ -17,12 +18,14 @@ public final class NormalizedStatement {
       byte[] text,
       int offset,
       int nextOffset,
+      int tokenCount,
       @Nullable StatementShape shape,
       List<Literal> parameters,
       @Nullable String positionToken) {
     this.text = text;
     this.offset = offset;
     this.nextOffset = nextOffset;
+    this.tokenCount = tokenCount;
     this.shape = shape;
     this.parameters = parameters;
     this.positionToken = positionToken;
@@ -44,6 +47,10 @@ public final class NormalizedStatement {
   /** Returns where the next statement starts, or the end of the query if there is none. */
   public int getNextOffset() {
     return nextOffset;
+  }
+
+  public ParseCost getParseCost() {
+    return ParseCost.ofStatement(nextOffset - offset, tokenCount);
   }
 
   /** Parses the statement from the original text, which must be unchanged. */

@@ -2,8 +2,11 @@ package io.cellgate.sql.parser;
 
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.ast.Literal;
+import io.cellgate.sql.parser.ScannedPrefixes.Prefix;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a text statement into a shape and literal values in one pass, so that it is parsed and
@@ -15,22 +18,75 @@ public final class Normalizer {
 
   private static final int MAX_PARAMETERS = 1024;
 
+  /** After the byte of the command. The text before a later statement can hold a password. */
+  private static final int MAX_KEPT_OFFSET = 1;
+
+  private static final int MAX_REPEATED_QUERY_BYTES = 80;
+  private static final int REPEATED_QUERY_COUNT = 64;
+
   /** Precedes a tag. No token starts with it, so a shape has only one reading. */
   private static final int TAG_MARKER = 0;
 
   private final ByteWriter shape = new ByteWriter(256);
+  private final ScannedPrefixes prefixes = new ScannedPrefixes();
 
-  /** Normalizes the first statement in {@code text} from {@code offset} to {@code end}. */
+  /** By a hash of the text, the last short queries without values, such as COMMIT. */
+  private final @Nullable RepeatedQuery[] repeatedQueries = new RepeatedQuery[REPEATED_QUERY_COUNT];
+
+  private static final class RepeatedQuery {
+    final byte[] text;
+    final int offset;
+    final NormalizedStatement statement;
+
+    RepeatedQuery(byte[] text, int offset, NormalizedStatement statement) {
+      this.text = text;
+      this.offset = offset;
+      this.statement = statement;
+    }
+  }
+
+  /**
+   * Normalizes the first statement in {@code text} from {@code offset} to {@code end}. It may keep
+   * {@code text}, which must not change.
+   */
   public NormalizedStatement normalize(byte[] text, int offset, int end) {
+    if (offset > MAX_KEPT_OFFSET
+        || end != text.length
+        || end > MAX_REPEATED_QUERY_BYTES
+        || end == offset) {
+      return scanStatement(text, offset, end);
+    }
+    int index = (end + 7 * text[offset] + 3 * text[end - 1]) & (REPEATED_QUERY_COUNT - 1);
+    RepeatedQuery repeated = repeatedQueries[index];
+    if (repeated != null && repeated.offset == offset && Arrays.equals(repeated.text, text)) {
+      return repeated.statement;
+    }
+    NormalizedStatement statement = scanStatement(text, offset, end);
+    if (statement.getShape() != null
+        && statement.getParameters().isEmpty()
+        && statement.getNextOffset() == end) {
+      repeatedQueries[index] = new RepeatedQuery(text, offset, statement);
+    }
+    return statement;
+  }
+
+  private NormalizedStatement scanStatement(byte[] text, int offset, int end) {
     Lexer lexer = new Lexer(text, offset, end);
-    LiteralSelector selector = new LiteralSelector(text);
+    Prefix prefix = prefixes.findPrefix(text, offset, end);
+    LiteralSelector selector =
+        prefix == null ? new LiteralSelector(text) : prefix.selector().copyFor(text);
     List<Literal> parameters = new ArrayList<>(4);
     shape.truncate(0);
+    if (prefix != null) {
+      lexer.skipThroughWord(prefix.wordStart(), prefix.getWordEnd());
+      shape.writeRaw(prefix.shape());
+    }
     TokenType type = lexer.advance();
     // The text from runStart to runEnd belongs to the shape and is not copied yet.
-    int runStart = lexer.getStart();
-    int runEnd = runStart;
-    boolean cacheable = !type.isTerminator();
+    int runStart = prefix == null ? lexer.getStart() : prefix.runStart();
+    int runEnd = prefix == null ? runStart : prefix.getWordEnd();
+    int tokenCount = prefix == null ? 0 : prefix.tokenCount();
+    boolean cacheable = prefix != null || !type.isTerminator();
     for (; cacheable && !type.isTerminator(); type = lexer.advance()) {
       int tokenStart = lexer.getStart();
       int tokenEnd = lexer.getEnd();
@@ -54,15 +110,35 @@ public final class Normalizer {
         runStart = tokenEnd;
       }
       runEnd = tokenEnd;
+      tokenCount++;
+      if (prefix == null
+          && offset <= MAX_KEPT_OFFSET
+          && cacheable
+          && parameters.isEmpty()
+          && ScannedPrefixes.acceptsPrefix(tokenEnd, end)
+          && lexer.isAtPlainWord("WHERE")) {
+        // With the next byte, which has ended the word.
+        byte[] copy = Arrays.copyOf(text, tokenEnd + 1);
+        prefix =
+            new Prefix(
+                copy,
+                offset,
+                tokenStart,
+                selector.copyFor(copy),
+                shape.toByteArray(),
+                runStart,
+                tokenCount);
+        prefixes.addPrefix(prefix);
+      }
     }
-    while (!type.isTerminator()) {
-      type = lexer.advance();
+    for (; !type.isTerminator(); type = lexer.advance()) {
+      tokenCount++;
     }
     Hints hints = lexer.getHints();
     int nextOffset = findNextStatement(lexer, type, end);
     if (!cacheable) {
       return new NormalizedStatement(
-          text, offset, nextOffset, null, List.of(), hints.positionToken());
+          text, offset, nextOffset, tokenCount, null, List.of(), hints.positionToken());
     }
     shape.writeRaw(text, runStart, runEnd - runStart);
     if (hints.maxExecutionMillis() != 0) {
@@ -72,6 +148,7 @@ public final class Normalizer {
         text,
         offset,
         nextOffset,
+        tokenCount,
         new StatementShape(shape.toByteArray()),
         parameters,
         hints.positionToken());

@@ -29,6 +29,13 @@ public record ParseCost(int textLength, int tokenCount) {
     return new ParseCost(end - start, tokenCount);
   }
 
+  /** Like {@link #measureStatement}, for a statement whose tokens are counted. */
+  static ParseCost ofStatement(int textLength, int tokenCount) {
+    return textLength < MIN_MEASURED_LENGTH
+        ? NONE
+        : new ParseCost(textLength, Math.min(tokenCount, Tokens.MAX_TOKENS));
+  }
+
   public long getParsingBytes() {
     return estimateBytes(PARSING_BYTES_PER_TOKEN);
   }

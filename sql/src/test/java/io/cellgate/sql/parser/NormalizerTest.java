@@ -52,6 +52,50 @@ class NormalizerTest {
   }
 
   @Test
+  void earlierStatementsDoNotChangeTheResult() {
+    String columns = "SELECT 1, `customer`.`id`, `customer`.`first_name`, 'x' ";
+    List<String> starts =
+        List.of(
+            columns + "FROM t WHERE",
+            columns + "/* c */ FROM t /* d */ WHERE",
+            columns + "FROM t JOIN u ON a = 5 WHERE",
+            columns + ", (SELECT a FROM u WHERE",
+            columns + "FROM t /*!50000 WHERE",
+            columns + ", @WHERE",
+            columns.replace("1", "/*+ MAX_EXECUTION_TIME(5) */ 1") + "FROM t WHERE",
+            "COMMIT",
+            "COMMIT; " + columns + "FROM t WHERE");
+    List<String> tokens =
+        List.of(" ", " a", "x", " = ", "7", "'y'", "(", ")", ";", "*/", "/* e */", " LIMIT ", "?");
+    SplittableRandom random = new SplittableRandom(1);
+    for (int step = 0; step < 50_000; step++) {
+      StringBuilder text = new StringBuilder(starts.get(random.nextInt(starts.size())));
+      random.ints(random.nextInt(6), 0, tokens.size()).mapToObj(tokens::get).forEach(text::append);
+      byte[] bytes = (text + " ".repeat(random.nextInt(2) * 512)).getBytes(UTF_8);
+      assertThat(describeStatements(normalizer, bytes))
+          .as(text.toString())
+          .isEqualTo(describeStatements(new Normalizer(), bytes));
+    }
+  }
+
+  private static String describeStatements(Normalizer target, byte[] text) {
+    StringBuilder description = new StringBuilder();
+    try {
+      for (int offset = 0; offset < text.length; ) {
+        NormalizedStatement statement = target.normalize(text, offset, text.length);
+        assertThat(statement.getParseCost())
+            .isEqualTo(ParseCost.measureStatement(text, offset, statement.getNextOffset()));
+        offset = statement.getNextOffset();
+        description.append(statement.getShape()).append(offset);
+        statement.getParameters().forEach(value -> description.append(value.kind()));
+      }
+    } catch (DatabaseException e) {
+      description.append(e.getMessage());
+    }
+    return description.toString();
+  }
+
+  @Test
   void extractsValuesButKeepsLiteralsThatDetermineMeaning() {
     NormalizedStatement statement =
         normalizeText(
