@@ -15,26 +15,50 @@ import org.jspecify.annotations.Nullable;
  */
 final class BufferStack {
   static final int BUFFER_BYTES = 512;
+
+  /** For the response to a read of a wide row, or of a few rows. */
+  private static final int LARGE_BUFFER_BYTES = 4 << 10;
+
   private static final int MAX_BUFFER_COUNT = 64;
   private static final int MAX_READ_BYTES = 64 << 10;
   private static final int READ_GROWTH_FACTOR = 8;
   private static final int MAX_READS_PER_EVENT = 16;
 
   private final Deque<ByteBuf> buffers = new ArrayDeque<>();
+  private final Deque<ByteBuf> largeBuffers = new ArrayDeque<>();
 
   /** Returns an empty buffer of {@link #BUFFER_BYTES}, which can grow. */
   ByteBuf takeBuffer(ByteBufAllocator allocator) {
     return buffers.isEmpty() ? allocator.ioBuffer(BUFFER_BYTES) : buffers.pop();
   }
 
+  /**
+   * Returns a buffer with the content of {@code buffer}, which it may release. If {@code byteCount}
+   * more bytes need a large buffer and fit it, the result is one.
+   */
+  ByteBuf prepareForWrite(ByteBuf buffer, int byteCount) {
+    if (byteCount <= buffer.writableBytes()
+        || byteCount > LARGE_BUFFER_BYTES - buffer.writerIndex()
+        || buffer.capacity() >= LARGE_BUFFER_BYTES) {
+      return buffer;
+    }
+    ByteBuf large =
+        largeBuffers.isEmpty() ? buffer.alloc().ioBuffer(LARGE_BUFFER_BYTES) : largeBuffers.pop();
+    large.writeBytes(buffer, 0, buffer.writerIndex());
+    releaseBuffer(buffer);
+    return large;
+  }
+
   /** Replaces {@link ByteBuf#release} for any buffer. */
   void releaseBuffer(ByteBuf buffer) {
-    if (buffer.capacity() == BUFFER_BYTES
+    int capacity = buffer.capacity();
+    Deque<ByteBuf> stack = capacity == BUFFER_BYTES ? buffers : largeBuffers;
+    if ((capacity == BUFFER_BYTES || capacity == LARGE_BUFFER_BYTES)
         && buffer.maxCapacity() == Integer.MAX_VALUE
         && buffer.isDirect()
         && buffer.refCnt() == 1
-        && buffers.size() < MAX_BUFFER_COUNT) {
-      buffers.push(buffer.clear());
+        && stack.size() < MAX_BUFFER_COUNT) {
+      stack.push(buffer.clear());
     } else {
       buffer.release();
     }

@@ -88,6 +88,8 @@ final class PacketWriter {
         reservedBytes = capacity;
       }
       getBuffer().capacity(capacity);
+    } else {
+      buffer = buffers.prepareForWrite(getBuffer(), HEADER_LENGTH + maxLength);
     }
     return beginPacket();
   }
@@ -137,7 +139,8 @@ final class PacketWriter {
    * maximum, and corrects those ids.
    */
   void writePackets(byte[] packets, int count) {
-    ByteBuf output = getBuffer().writeBytes(packets);
+    buffer = buffers.prepareForWrite(getBuffer(), packets.length);
+    ByteBuf output = buffer.writeBytes(packets);
     if (count > 0 && sequence.tryTakeIds(packets[HEADER_LENGTH - 1] & 0xFF, count)) {
       completeLength += packets.length;
     }
