@@ -130,3 +130,9 @@ Each of the new ones passed ten runs.
 | The wait of `force-recovery` (R181) | `RecoveryMonitorTest` | If it returns at the first primary, or counts an unverified voter |
 | The call of `loadPriorCatalog` (F131) | `CatalogRefresherTest` | Without that call |
 | A tight bound on a hot row's queue (R178) | `LockQueueAdmissionTest` | With a limit of 70 waiters or 3 s of grants instead of 64 or 2 s, which `HotRowOverloadScenarioTest` accepts |
+
+## The short path
+
+| Test | Change | Why |
+|---|---|---|
+| `ByteCacheTest` | Removed | Its subject is gone. `ResultTableTest` checks the replacement against a model, and on four threads |

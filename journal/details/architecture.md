@@ -43,7 +43,7 @@ through it, and moves the cut if a key that it reads has a record at or below th
 
 ### The router's cache
 
-A result at one cut holds at another if none of its keys changed in between. A router keeps the results of point reads,
+A result at one cut holds at another if none of its keys changed in between. A router keeps the results of point reads in a [table without locks](../short-path.md#design),
 and polls for the changed and in-doubt keys of the shards that it has read in the last 250 ms: one request per node every 5 to 100 ms,
 and at most one per 8 reads. A hit passes the same checks as a read on a
 replica, on the router's own monotonic clock. A list of up to 32 primary keys is read as that many point reads, and so is one of up to 512 narrow rows with at most two keys per shard.

@@ -3,6 +3,7 @@ package io.cellgate.router.session;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.LockMode;
+import io.cellgate.router.session.StatementTemplate.CompiledPlan;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
@@ -11,8 +12,8 @@ import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
+import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
-import io.cellgate.sql.catalog.Grants;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +28,22 @@ public final class AccessControl {
     }
   }
 
-  /** Returns whether the account may run the query {@code template} with {@code compiled}. */
-  static boolean isPermitted(
-      StatementTemplate template, StatementTemplate.CompiledPlan compiled, SessionState state) {
-    Grants grants = state.getGrants();
-    return findDenial(template, state) == null
-        && compiled.tables().stream()
-            .allMatch(table -> grants.allowsAccess(table, AccessLevel.READ_ONLY));
+  /** Like {@link ScopedAccess#checkPlan}. It records an account that may run the statement. */
+  static void checkPlan(
+      StatementTemplate template, CompiledPlan compiled, Catalog planCatalog, SessionState state) {
+    Catalog catalog = state.getCatalog();
+    Account account = state.findValidAccount(catalog);
+    if (account != null && compiled.authorizedAccounts().contains(account)) {
+      return;
+    }
+    ScopedAccess.checkPlan(template, compiled, planCatalog, state);
+    // Another loop can publish a catalog at any time, and the checks use the newest one.
+    if (account != null
+        && compiled.plan().isCacheable()
+        && findDenial(template, state) == null
+        && state.getCatalog().getGeneration() == catalog.getGeneration()) {
+      compiled.authorizedAccounts().addAccount(account);
+    }
   }
 
   private static @Nullable DatabaseException findDenial(

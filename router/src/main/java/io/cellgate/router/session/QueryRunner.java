@@ -471,7 +471,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
         requireNonNull(template).bindPlan(catalog, parameters, state);
     CompiledPlan compiled = bound.compiled();
     plan = compiled.plan();
-    ScopedAccess.checkPlan(template, compiled, catalog, state);
+    AccessControl.checkPlan(template, compiled, catalog, state);
     if (writeCheck != null) {
       writeCheck.accept(plan);
     }
@@ -484,7 +484,6 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     if (state.exceedsUtf8mb3 && !hasBinaryColumn(plan)) {
       throw MalformedText.createError();
     }
-    ShortPath.recordAuthorization(template, compiled, state);
     return createExecution(bound, catalog);
   }
 

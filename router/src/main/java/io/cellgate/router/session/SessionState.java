@@ -481,6 +481,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
       case POSITION_TOKEN -> getToken();
       case GROUP_CONCAT_MAX_LEN, CTE_MAX_RECURSION_DEPTH ->
           settings.getValue(value.name().toLowerCase(Locale.ROOT));
+      case TRANSACTION_READ_ONLY -> settings.isReadOnly ? 1L : 0L;
       case CONNECTION_ID -> (long) connection.getId();
     };
   }

@@ -2,7 +2,6 @@ package io.cellgate.router.session;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.router.session.StatementTemplate.BoundPlan;
-import io.cellgate.router.session.StatementTemplate.CompiledPlan;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Select;
@@ -74,28 +73,6 @@ final class ShortPath {
     this.queries = queries;
   }
 
-  /** Lets the connection's account use this path for {@code compiled}, if its rights suffice. */
-  static void recordAuthorization(
-      StatementTemplate template, CompiledPlan compiled, SessionState state) {
-    if (template.getShortPathKind() != Kind.QUERY
-        || !compiled.plan().isCacheable()
-        || !compiled
-            .plan()
-            .copiesValues(template.getParameterCount(), state.loop.cluster.getShardCount())) {
-      return;
-    }
-    Catalog catalog = state.getCatalog();
-    Account account = state.findValidAccount(catalog);
-    // Another loop can publish a catalog at any time, and the checks use the newest one.
-    if (account != null
-        && !compiled.authorizedAccounts().contains(account)
-        && AccessControl.isPermitted(template, compiled, state)
-        && state.getCatalog().getGeneration() == catalog.getGeneration()) {
-      compiled.authorizedAccounts().addAccount(account);
-      template.markAuthorizedPlan();
-    }
-  }
-
   /** Returns false, having changed nothing, if the statement needs the general path. */
   boolean tryExecute(
       StatementTemplate template, @Nullable Object[] parameters, @Nullable String hintToken) {
@@ -147,7 +124,7 @@ final class ShortPath {
 
   private @Nullable BoundPlan findAuthorizedPlan(
       StatementTemplate template, @Nullable Object[] parameters, Catalog catalog, Account reader) {
-    if (!template.hasAuthorizedPlan()) {
+    if (!template.hasCopyingPlan()) {
       return null;
     }
     for (Object parameter : parameters) {
@@ -163,7 +140,11 @@ final class ShortPath {
       // The general path decides whether an old catalog has caused the error.
       return null;
     }
-    return bound != null && bound.compiled().authorizedAccounts().contains(reader) ? bound : null;
+    return bound != null
+            && bound.compiled().copiesValues()
+            && bound.compiled().authorizedAccounts().contains(reader)
+        ? bound
+        : null;
   }
 
   private boolean tryRunSessionStatement(

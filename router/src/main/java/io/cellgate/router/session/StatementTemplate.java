@@ -48,7 +48,8 @@ final class StatementTemplate {
    * A plan, with the column packets that precede its rows.
    *
    * @param tables those of the plan, including the ones behind views
-   * @param authorizedAccounts those that may run it on the {@link ShortPath}
+   * @param copiesValues see {@link Plan#copiesValues}
+   * @param authorizedAccounts those whose rights are known to suffice for the statement
    */
   record CompiledPlan(
       Plan plan,
@@ -59,6 +60,7 @@ final class StatementTemplate {
       PlanOptions options,
       List<BoundExpression> parameters,
       List<GrantScope> tables,
+      boolean copiesValues,
       AuthorizedAccounts authorizedAccounts) {
     boolean isValidFor(Catalog catalog, SessionState state) {
       return catalogGeneration == catalog.getGeneration()
@@ -108,7 +110,7 @@ final class StatementTemplate {
   private final ShortPath.Kind shortPathKind;
 
   /** Spares the other queries a second binding of their parameters. */
-  private volatile boolean hasAuthorizedPlan;
+  private volatile boolean hasCopyingPlan;
 
   StatementTemplate(ParsedStatement parsed, @Nullable String database) {
     this(parsed, database, false);
@@ -157,12 +159,8 @@ final class StatementTemplate {
     return shortPathKind;
   }
 
-  boolean hasAuthorizedPlan() {
-    return hasAuthorizedPlan;
-  }
-
-  void markAuthorizedPlan() {
-    hasAuthorizedPlan = true;
+  boolean hasCopyingPlan() {
+    return hasCopyingPlan;
   }
 
   List<TableUse> getTableUses() {
@@ -283,6 +281,9 @@ final class StatementTemplate {
             state.getStatementCollation(),
             state);
     if (compiled.plan().isCacheable() && !isMetadataQuery && !catalog.hasTemporaryTables()) {
+      if (compiled.copiesValues()) {
+        hasCopyingPlan = true;
+      }
       // The plan of a long snapshot's older catalog must not evict those of other connections.
       plans =
           new SoftReference<>(
@@ -425,6 +426,7 @@ final class StatementTemplate {
         context.options(),
         parameters,
         ScopedAccess.listTables(plan),
+        plan.copiesValues(getParameterCount(), state.loop.cluster.getShardCount()),
         new AuthorizedAccounts());
   }
 

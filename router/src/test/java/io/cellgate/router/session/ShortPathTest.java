@@ -24,6 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each test starts with an account that has run {@link #READ} on the short path. */
 class ShortPathTest extends SessionFixture {
   private static final String READ = "SELECT quantity FROM stock WHERE id = 1";
+
+  /** The driver then sends no statements of its own. */
+  private static final String DRIVER_OPTIONS = "useServerPrepStmts=true&useLocalSessionState=true";
+
   private static final List<String> STATEMENTS =
       List.of(
           READ,
@@ -47,6 +51,9 @@ class ShortPathTest extends SessionFixture {
           "SAVEPOINT first",
           "ROLLBACK TO first",
           "SET TRANSACTION READ ONLY",
+          "SET SESSION TRANSACTION READ ONLY",
+          "SET SESSION TRANSACTION READ WRITE",
+          "SELECT @@session.transaction_read_only",
           "SET autocommit = 0",
           "SET autocommit = 1",
           "SET sql_select_limit = 1",
@@ -57,11 +64,16 @@ class ShortPathTest extends SessionFixture {
 
   private Connection client;
 
+  /** For exact counts: no check of its account can make it leave the short path. */
+  private Connection root;
+
   @BeforeEach
   void createAccount() throws SQLException {
     execute(connection, "CREATE USER ann IDENTIFIED BY 'secret'", "GRANT ALL ON app.* TO ann");
     client = connectAs("ann");
+    root = server.connectWithOptions("mysql", DRIVER_OPTIONS);
     warmUp(client, READ);
+    warmUp(root, READ);
   }
 
   /** A temporary table keeps a connection on the general path. */
@@ -86,7 +98,7 @@ class ShortPathTest extends SessionFixture {
             .formatted(type),
         "INSERT INTO lots VALUES ('7', 1, 'first'), ('7', 2, 'second'), ('8', 1, 'third')");
     try (PreparedStatement read =
-        client.prepareStatement("SELECT note FROM lots WHERE number = ? AND code = ?")) {
+        root.prepareStatement("SELECT note FROM lots WHERE number = ? AND code = ?")) {
       assertThat(queryLot(read, 1, "7")).containsExactly("first");
       long count = countShortStatements();
       assertThat(queryLot(read, 2, "7")).containsExactly("second");
@@ -98,18 +110,27 @@ class ShortPathTest extends SessionFixture {
 
   @Test
   void servesAReadOnlyTransactionWithItsTokens() throws SQLException {
-    warmUp(client, "SELECT @@position_token");
-    execute(connection, INCREMENT);
-    String token = queryRow(connection, "SELECT @@position_token");
+    warmUp(root, "SELECT @@position_token");
+    execute(client, INCREMENT);
+    String token = queryRow(client, "SELECT @@position_token");
     long count = countShortStatements();
-    execute(client, "SET position_token = '" + token + "'", "START TRANSACTION READ ONLY");
-    assertThat(queryRow(client, "SELECT @@position_token")).isEqualTo(token);
-    assertThat(queryRow(client, READ)).isEqualTo("11");
-    execute(connection, INCREMENT);
-    assertThat(queryRow(client, READ)).isEqualTo("11");
-    execute(client, "COMMIT");
-    assertThat(queryRow(client, READ)).isEqualTo("12");
+    execute(root, "SET position_token = '" + token + "'", "START TRANSACTION READ ONLY");
+    assertThat(queryRow(root, "SELECT @@position_token")).isEqualTo(token);
+    assertThat(queryRow(root, READ)).isEqualTo("11");
+    execute(client, INCREMENT);
+    assertThat(queryRow(root, READ)).isEqualTo("11");
+    execute(root, "COMMIT");
+    assertThat(queryRow(root, READ)).isEqualTo("12");
     assertThat(countShortStatements() - count).isEqualTo(7);
+  }
+
+  @Test
+  void onePlanReadsEachConnectionsAccessMode() throws SQLException {
+    String query = "SELECT @@session.transaction_read_only";
+    warmUp(client, query);
+    execute(client, "SET SESSION TRANSACTION READ ONLY");
+    assertThat(queryRow(client, query)).isEqualTo("1");
+    assertThat(queryRow(connection, query)).isEqualTo("0");
   }
 
   @Test
@@ -200,9 +221,9 @@ class ShortPathTest extends SessionFixture {
 
   @Test
   void waitingReadIsListedAndCanBeKilled() throws SQLException {
-    String id = queryRow(client, "SELECT CONNECTION_ID()");
+    String id = queryRow(root, "SELECT CONNECTION_ID()");
     long count = countShortStatements();
-    CompletableFuture<Integer> errorCode = startBlockedStatement(client, READ);
+    CompletableFuture<Integer> errorCode = startBlockedStatement(root, READ);
     assertThat(countShortStatements() - count).isEqualTo(1);
     assertThat(queryRows(connection, "SHOW FULL PROCESSLIST")).anyMatch(row -> row.contains(READ));
     execute(connection, "KILL QUERY " + id);
@@ -216,8 +237,7 @@ class ShortPathTest extends SessionFixture {
   }
 
   private Connection connectAs(String user) throws SQLException {
-    return server.connect(
-        "mysql", server.getFirstPort(), "app?useServerPrepStmts=true", user, "secret");
+    return server.connect("mysql", server.getFirstPort(), "app?" + DRIVER_OPTIONS, user, "secret");
   }
 
   private void warmUp(Connection reader, String query) throws SQLException {

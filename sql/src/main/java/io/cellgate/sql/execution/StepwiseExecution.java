@@ -120,7 +120,10 @@ abstract class StepwiseExecution implements Execution {
         .executeAndCommit(
             requests,
             awaitResult(pages -> {
-              committed = pages.stream().allMatch(page -> page.continuation() == null);
+              committed = true;
+              for (Page page : pages) {
+                committed &= page.continuation() == null;
+              }
               handler.accept(pages);
             }));
   }

@@ -344,6 +344,9 @@ final class StatementBinder {
       }
       case SystemVariable(String name, boolean _) when name.equals("position_token") ->
           allocateSlot(SessionValue.POSITION_TOKEN);
+      case SystemVariable(String name, boolean global)
+          when !global && name.equals("transaction_read_only") ->
+          allocateSlot(SessionValue.TRANSACTION_READ_ONLY);
       case Expression.Call call when LockFunction.find(call) != null -> {
         cacheable = false;
         call.arguments()
