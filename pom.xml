@@ -19,6 +19,7 @@
     <module>export</module>
     <module>backup</module>
     <module>importer</module>
+    <module>binlog</module>
     <module>simulation</module>
     <module>workload</module>
     <module>cli</module>

@@ -35,6 +35,11 @@
     </dependency>
     <dependency>
       <groupId>io.cellgate</groupId>
+      <artifactId>cellgate-binlog</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cellgate</groupId>
       <artifactId>cellgate-export</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -13,6 +13,5 @@
 
 ## Adding consumers
 
-- **Binlog.** `ChangeStream.readBatch` gives whole positions in order, and a `StreamCursor` resumes them anywhere. The log still needs before images under a new `Command` tag, and DDL text.
-  Resuming from a position alone needs a search of each shard's log by position.
+- **Binlog.** See [binlog.md](binlog.md).
 - **Import.** `TargetCluster` and `WriteRequests` load encoded entries. An import must encode rows and index entries, check unique keys, and guard a hidden table instead of the restore's marker.

@@ -23,6 +23,7 @@ class ArchitectureTest {
           "workload",
           "simulation",
           "importer",
+          "binlog",
           "backup",
           "export",
           "server",

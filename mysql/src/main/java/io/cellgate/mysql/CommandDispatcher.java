@@ -16,6 +16,8 @@ final class CommandDispatcher {
   private static final int PROCESS_KILL = 0x0C;
   private static final int PING = 0x0E;
   private static final int CHANGE_USER = 0x11;
+  private static final int BINLOG_DUMP = 0x12;
+  private static final int REGISTER_REPLICA = 0x15;
   private static final int STMT_PREPARE = 0x16;
   private static final int STMT_EXECUTE = 0x17;
   private static final int STMT_SEND_LONG_DATA = 0x18;
@@ -23,6 +25,7 @@ final class CommandDispatcher {
   private static final int STMT_RESET = 0x1A;
   private static final int SET_OPTION = 0x1B;
   private static final int STMT_FETCH = 0x1C;
+  private static final int BINLOG_DUMP_GTID = 0x1E;
   private static final int RESET_CONNECTION = 0x1F;
 
   private static final int READ_ONLY_CURSOR_FLAG = 1;
@@ -65,7 +68,9 @@ final class CommandDispatcher {
         statements.getBinding(readStatementId(reader)).reset();
         handler.acknowledgeCommand();
       }
-      case PING -> handler.acknowledgeCommand();
+      case BINLOG_DUMP -> handler.dumpBinlog(BinlogRequest.readDump(reader));
+      case BINLOG_DUMP_GTID -> handler.dumpBinlog(BinlogRequest.readGtidDump(reader));
+      case PING, REGISTER_REPLICA -> handler.acknowledgeCommand();
       case QUIT -> connection.closeAfterOutput();
       case INIT_DB -> handler.useDatabase(new String(reader.readRemaining(), UTF_8));
       case FIELD_LIST -> handler.listFields(reader.readTerminatedString());

@@ -56,6 +56,11 @@ public interface CommandHandler {
 
   void killConnection(long connectionId);
 
+  /** Answers with {@link ResponseWriter#writeBinlogPackets}, and then the end of a result set. */
+  default void dumpBinlog(BinlogRequest request) {
+    throw ProtocolError.UNKNOWN_COMMAND.toException("This server has no binlog");
+  }
+
   /** Rolls back and restores the state after login. */
   void resetSession();
 

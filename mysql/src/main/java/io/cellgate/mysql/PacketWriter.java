@@ -135,8 +135,8 @@ final class PacketWriter {
   }
 
   /**
-   * Appends {@code count} complete packets with consecutive sequence ids, each shorter than the
-   * maximum, and corrects those ids.
+   * Appends complete packets, and corrects their sequence ids. {@code count} is their number if
+   * those ids are consecutive, else 0.
    */
   void writePackets(byte[] packets, int count) {
     buffer = buffers.prepareForWrite(getBuffer(), packets.length);

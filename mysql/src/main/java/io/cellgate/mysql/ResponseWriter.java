@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -154,6 +155,21 @@ public final class ResponseWriter {
   public void writeUnbudgetedRow(byte[] row) {
     packets.beginPacket().writeBytes(row);
     packets.endPacket();
+  }
+
+  /**
+   * Sends packets of {@link BinlogRequest#writeEventPacket}. {@code onSent} runs when the kernel
+   * has taken them, or the connection has closed.
+   */
+  public void writeBinlogPackets(byte[] eventPackets, Runnable onSent) {
+    if (eventPackets.length == 0 || connection.isClosed()) {
+      onSent.run();
+      return;
+    }
+    packets.writePackets(eventPackets, 0);
+    packets.flush();
+    var _ =
+        connection.getChannel().writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> onSent.run());
   }
 
   public void endResultSet() {

@@ -1,9 +1,13 @@
 package io.cellgate.replication;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.cellgate.replication.log.EntryLog;
 import io.cellgate.replication.log.EntryReader;
 import io.cellgate.replication.log.ReaderLeases;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,22 +17,28 @@ import org.jspecify.annotations.Nullable;
 public final class LogTail {
   private static final int MAX_PAGE_BYTES = 256 << 10;
 
+  /** Each holds a block from the disk, which readers at different indexes must not share. */
+  private static final int MAX_DISK_READERS = 4;
+
+  private static final int MAX_SERVED_IDS = 32;
+
   /** Consecutive {@code entries} that follow {@code previous}. */
   public record Slice(EntryId previous, List<LogEntry> entries) {}
 
   private final EntryLog log;
   private final int shard;
   private final ReaderLeases leases;
-  private final EntryReader reader;
 
-  /** Spares a sequential reader the disk read for the id of its previous entry. */
-  private EntryId lastServed = EntryId.NONE;
+  /** By the index that each was last asked for, the least recently used first. */
+  private final SequencedMap<Long, EntryReader> readers = new LinkedHashMap<>();
+
+  /** By index. They spare sequential readers the disk read for the id of their previous entry. */
+  private final SequencedMap<Long, EntryId> servedIds = new LinkedHashMap<>();
 
   LogTail(EntryLog log, int shard, ReaderLeases leases) {
     this.log = log;
     this.shard = shard;
     this.leases = leases;
-    this.reader = log.createReader();
   }
 
   /** Returns the lowest {@code afterIndex} of {@link #findEntries}. */
@@ -42,12 +52,13 @@ public final class LogTail {
    */
   public @Nullable Slice findEntries(long afterIndex, long lastIndex) {
     long firstIndex = afterIndex + 1;
+    EntryReader reader = requireNonNullElseGet(readers.remove(firstIndex), log::createReader);
     if (!reader.hasEntry(firstIndex)) {
       reader.startRead(firstIndex);
+      putRecent(readers, firstIndex, reader, MAX_DISK_READERS);
       return null;
     }
-    EntryId previous =
-        afterIndex == lastServed.index() ? lastServed : reader.findPreviousId(firstIndex);
+    EntryId previous = servedIds.getOrDefault(afterIndex, reader.findPreviousId(firstIndex));
     if (previous == null) {
       previous = log.getId(afterIndex);
     }
@@ -55,8 +66,24 @@ public final class LogTail {
         reader.takeEntries(firstIndex, MAX_PAGE_BYTES).stream()
             .takeWhile(entry -> entry.index() <= lastIndex)
             .toList();
-    lastServed = entries.getLast().getId();
+    EntryId last = entries.getLast().getId();
+    putRecent(servedIds, last.index(), last, MAX_SERVED_IDS);
+    if (last.index() < lastIndex && !log.isInMemory(last.index() + 1)) {
+      if (!reader.hasEntry(last.index() + 1)) {
+        // The next request then finds its entries without a wait.
+        reader.startRead(last.index() + 1);
+      }
+      putRecent(readers, last.index() + 1, reader, MAX_DISK_READERS);
+    }
     return new Slice(previous, entries);
+  }
+
+  private static <T> void putRecent(
+      SequencedMap<Long, T> values, long index, T value, int maxCount) {
+    values.putLast(index, value);
+    if (values.size() > maxCount) {
+      values.pollFirstEntry();
+    }
   }
 
   /** Keeps the entries above {@code index} for {@code leaseNanos}, instead of the reader's last. */

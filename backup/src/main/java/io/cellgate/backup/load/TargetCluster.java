@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.backup.BackupException;
+import io.cellgate.backup.BlockingCalls;
 import io.cellgate.backup.ParallelTasks;
-import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.position.PositionToken;
@@ -27,10 +27,13 @@ import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.PlacementView;
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.CatalogReader;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.DdlResult;
 import io.cellgate.sql.catalog.EmptyTableScan;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.multiplex.Multiplexer;
@@ -63,17 +66,8 @@ import org.jspecify.annotations.Nullable;
  * Runs transactions on a cluster as a router does, but as the operator. Thread-safe; calls block.
  */
 public final class TargetCluster implements AutoCloseable {
-  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final long LOCK_WAIT_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long REPLICA_TIMEOUT_NANOS = SECONDS.toNanos(5);
-  private static final List<ClusterError> RETRYABLE_ERRORS =
-      List.of(
-          ClusterError.CONFLICT,
-          ClusterError.LOCK_WAIT_TIMEOUT,
-          ClusterError.NOT_FRESH,
-          ClusterError.OVERLOADED,
-          ClusterError.NO_PRIMARY,
-          ClusterError.OUTCOME_UNKNOWN);
 
   private final Set<Consumer<Throwable>> failureListeners = ConcurrentHashMap.newKeySet();
   private final EventLoops loops =
@@ -211,6 +205,13 @@ public final class TargetCluster implements AutoCloseable {
     return ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_9);
   }
 
+  /** Runs {@code statement}, which is idempotent, as root. */
+  public void executeDdl(DdlStatement statement) throws InterruptedException {
+    this.<DdlResult>runOnLoop(callback ->
+        new DdlExecutor(cluster, loop, catalogs)
+            .execute(statement, null, Account.ROOT_USER, callback));
+  }
+
   /** Runs a catalog change, again after an error that allows it, and returns the new catalog. */
   Catalog changeCatalog(BiConsumer<DdlExecutor, Callback<Catalog>> change)
       throws InterruptedException {
@@ -279,24 +280,16 @@ public final class TargetCluster implements AutoCloseable {
   }
 
   private <T> T runOnLoop(Consumer<Callback<T>> startAttempt) throws InterruptedException {
-    long startNanoTime = System.nanoTime();
-    while (true) {
-      CompletableFuture<T> result = new CompletableFuture<>();
-      Consumer<Throwable> onFailure = result::completeExceptionally;
-      failureListeners.add(onFailure);
-      loop.execute(() -> startAttempt.accept(Callback.of(result::complete, onFailure::accept)));
-      try {
-        return ParallelTasks.getResult(result);
-      } catch (DatabaseException error) {
-        if (RETRYABLE_ERRORS.stream().noneMatch(error::hasCode)
-            || System.nanoTime() - startNanoTime > timeout.toNanos()) {
-          throw error;
-        }
-        Thread.sleep(RETRY_DELAY);
-      } finally {
-        failureListeners.remove(onFailure);
-      }
-    }
+    return BlockingCalls.callWithRetries(
+        timeout,
+        () -> {
+          CompletableFuture<T> result = new CompletableFuture<>();
+          Consumer<Throwable> onFailure = result::completeExceptionally;
+          failureListeners.add(onFailure);
+          var _ = result.whenComplete((_, _) -> failureListeners.remove(onFailure));
+          loop.execute(() -> startAttempt.accept(Callback.of(result::complete, onFailure::accept)));
+          return result;
+        });
   }
 
   private <T> void startAttempt(BiConsumer<Transaction, Callback<T>> body, Callback<T> callback) {

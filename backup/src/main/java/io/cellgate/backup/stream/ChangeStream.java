@@ -5,9 +5,11 @@ import io.cellgate.backup.ParallelTasks;
 import io.cellgate.export.cut.NodeClient;
 import io.cellgate.node.read.LogPage;
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
 import io.cellgate.transport.protocol.ReplicaRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,11 +20,23 @@ import java.util.stream.Stream;
  */
 public final class ChangeStream {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final long MAX_BUFFERED_BYTES = 64 << 20;
   private static final int MAX_PAGES_PER_BATCH = 64;
   private static final int MAX_FAILURES_PER_BATCH = 3;
 
+  /**
+   * Which replicas a stream reads, and how much it holds.
+   *
+   * @param site whose replicas are preferred, or empty
+   * @param maxBufferedBytes beyond it, only the shards that hold the cut back are read
+   * @param pageListener gets the memory of each page before it is decoded, from any thread, and can
+   *     throw
+   */
+  public record Options(String site, long maxBufferedBytes, LongConsumer pageListener) {
+    static final Options DEFAULT = new Options("", 64 << 20, _ -> {});
+  }
+
   private final NodeClient client;
+  private final Options options;
   private final List<LogDecoder> decoders;
   private final List<LogSource> sources;
   private final Duration timeout;
@@ -32,6 +46,11 @@ public final class ChangeStream {
 
   /** Entries that only unreachable replicas may still have count as lost after {@code timeout}. */
   public ChangeStream(NodeClient client, StreamCursor cursor, Duration timeout) {
+    this(client, cursor, timeout, Options.DEFAULT);
+  }
+
+  public ChangeStream(NodeClient client, StreamCursor cursor, Duration timeout, Options options) {
+    this.options = options;
     int shardCount = cursor.shards().size();
     this.client = client;
     this.timeout = timeout;
@@ -39,7 +58,9 @@ public final class ChangeStream {
     this.decoders =
         IntStream.range(0, shardCount).mapToObj(shard -> new LogDecoder(shard, cursor)).toList();
     this.sources =
-        IntStream.range(0, shardCount).mapToObj(shard -> new LogSource(client, shard)).toList();
+        IntStream.range(0, shardCount)
+            .mapToObj(shard -> new LogSource(client, shard, options.site()))
+            .toList();
   }
 
   /** Returns a cursor at a recent cut. */
@@ -91,7 +112,7 @@ public final class ChangeStream {
   private static LogPage waitForPage(
       NodeClient client, int shard, long afterIndex, Duration timeout, Predicate<LogPage> isUsable)
       throws InterruptedException {
-    LogSource source = new LogSource(client, shard);
+    LogSource source = new LogSource(client, shard, "");
     long startNanoTime = System.nanoTime();
     do {
       LogPage page = source.readPage(afterIndex);
@@ -142,12 +163,13 @@ public final class ChangeStream {
         pageCount < MAX_PAGES_PER_BATCH && failureCount < MAX_FAILURES_PER_BATCH;
         pageCount++) {
       // The shard that holds the cut back must read on, whatever it has buffered.
-      if (decoder.getBufferedBytes() > MAX_BUFFERED_BYTES / decoders.size()
+      if (decoder.getBufferedBytes() > options.maxBufferedBytes() / decoders.size()
           && decoder.getResolvedPosition() > position) {
         return;
       }
       LogPage page = sources.get(shard).readPage(decoder.getReadIndex());
       if (page != null) {
+        options.pageListener().accept(LogEntry.sumMemoryBytes(page.entries()));
         decoder.addPage(page, client.getPosition());
       }
       if (page == null || page.previous() == null) {
@@ -161,6 +183,11 @@ public final class ChangeStream {
         failureCount++;
       }
     }
+  }
+
+  /** Returns the memory of the changes that were read, and are above the cursor. */
+  public long getBufferedBytes() {
+    return decoders.stream().mapToLong(LogDecoder::getBufferedBytes).sum();
   }
 
   public StreamCursor getCursor() {

@@ -14,18 +14,24 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one shard's log from a replica, and moves on if that is the primary, lags or fails. */
+/**
+ * Reads one shard's log from a replica, and moves on if that is a remote primary, lags or fails.
+ */
 final class LogSource {
   private static final long MAX_LAG_NANOS = SECONDS.toNanos(1);
   private static final long MIN_TIMEOUT_MILLIS = 700;
   private static final long MAX_TIMEOUT_MILLIS = 10_000;
   private static final Duration DISK_READ_DELAY = Duration.ofMillis(2);
   private static final int MAX_DISK_READ_POLLS = 100;
+  private static final long LOCAL_RETRY_NANOS = SECONDS.toNanos(60);
 
   private final NodeClient client;
   private final int shard;
+  private final String site;
+  private long nextLocalNanoTime = System.nanoTime();
 
   /** The replicas that have purged the requested entries. */
   private final Set<ReplicaSpec> purgedReplicas = new HashSet<>();
@@ -36,7 +42,9 @@ final class LogSource {
   private int lastReplicaIndex;
   private int failureCount;
 
-  LogSource(NodeClient client, int shard) {
+  /** Replicas in {@code site} are asked first, and again some time after another has served. */
+  LogSource(NodeClient client, int shard, String site) {
+    this.site = site;
     this.client = client;
     this.shard = shard;
     this.replicaIndex = -1 - shard % 2;
@@ -50,6 +58,14 @@ final class LogSource {
    */
   @Nullable LogPage readPage(long afterIndex) throws InterruptedException {
     List<ReplicaSpec> replicas = client.getTopology().getReplicas(shard);
+    if (System.nanoTime() - nextLocalNanoTime >= 0) {
+      nextLocalNanoTime = System.nanoTime() + LOCAL_RETRY_NANOS;
+      replicaIndex =
+          IntStream.range(0, replicas.size())
+              .filter(index -> replicas.get(index).site().equals(site))
+              .max()
+              .orElse(replicaIndex);
+    }
     ReplicaSpec replica = replicas.get(Math.floorMod(replicaIndex, replicas.size()));
     lastReplicaIndex = replicaIndex;
     long timeoutMillis =
@@ -64,7 +80,7 @@ final class LogSource {
     failureCount = page == null ? failureCount + 1 : 0;
     if (page == null
         || page.previous() == null
-        || page.isPrimary()
+        || (page.isPrimary() && !replica.site().equals(site))
         || client.getPosition() - page.closedPosition() > MAX_LAG_NANOS) {
       replicaIndex--;
     }

@@ -44,6 +44,7 @@ public final class CellgateCommand {
           BackupCommand.class,
           RestoreCommand.class,
           ImportCommand.class,
+          BinlogCommand.class,
           BenchCommand.class,
           VerifyCommand.class,
           TopologyCommand.class,

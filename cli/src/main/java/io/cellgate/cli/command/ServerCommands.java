@@ -1,5 +1,6 @@
 package io.cellgate.cli.command;
 
+import io.cellgate.binlog.BinlogService;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.PlacementFile;
 import io.cellgate.server.process.NodeProcess;
@@ -52,7 +53,7 @@ abstract class ServerCommands implements Callable<Integer> {
   static final class Router extends ServerCommands {
     @Override
     public Integer call() throws IOException, InterruptedException {
-      RouterProcess.run(PlacementFile.readWithTopology(configFile), id);
+      RouterProcess.run(PlacementFile.readWithTopology(configFile), id, BinlogService::start);
       return 0;
     }
   }

@@ -166,7 +166,8 @@ class StatusPageIT {
         Map.of("node-c-1", new RouterStatus.Node(80_000_000, 0.25, "its disk is overloaded")),
         new DurationHistogram.Snapshot(List.of(), 0),
         Map.of(),
-        "9003 Refused: shard 1 has no reachable primary");
+        "9003 Refused: shard 1 has no reachable primary",
+        List.of());
   }
 
   private static ClusterStatus createStatus(ClusterConfig config) {

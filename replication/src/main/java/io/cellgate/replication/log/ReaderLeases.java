@@ -133,10 +133,16 @@ public final class ReaderLeases {
     return leases;
   }
 
-  /** Returns the position through which the last reader to report has stored changes, or 0. */
+  /**
+   * Returns the position through which the last reader to report has stored changes, or 0. A reader
+   * with a negative position stores none.
+   */
   public long getReaderPosition(int shard) {
-    SequencedMap<Long, Lease> leases = getLeases(shard);
-    return leases.isEmpty() ? 0 : leases.lastEntry().getValue().position();
+    return getLeases(shard).reversed().values().stream()
+        .mapToLong(Lease::position)
+        .filter(position -> position >= 0)
+        .findFirst()
+        .orElse(0);
   }
 
   /** Returns the lowest index after which a reader needs entries of {@code shard}. */

@@ -103,6 +103,7 @@ public final class AccessControl {
   private static boolean needsCurrentAccounts(Statement statement, SessionState state) {
     return switch (statement) {
       case SessionStatement.LockTables lock -> lock.write();
+      case SessionStatement.FlushTables flush -> flush.withReadLock();
       case SessionStatement.Begin begin ->
           begin.consistentSnapshot() || state.getSettings().retainsSnapshot;
       case Select select -> state.transaction.needsLongSnapshot() && select.hasTables();
@@ -182,7 +183,9 @@ public final class AccessControl {
           AccessLevel.READ_WRITE;
       case Statement.Insert _, Statement.Update _, Statement.Delete _ -> AccessLevel.READ_WRITE;
       case SessionStatement.Begin begin when begin.consistentSnapshot() -> AccessLevel.READ_ONLY;
-      case SessionStatement.ShowCut _, Statement.Explain _ -> AccessLevel.READ_ONLY;
+      case SessionStatement.ShowBinlog _ -> AccessLevel.NONE;
+      case SessionStatement.ShowCut _, SessionStatement.FlushTables _, Statement.Explain _ ->
+          AccessLevel.READ_ONLY;
       case SessionStatement.LockTables lock when lock.write() -> AccessLevel.READ_WRITE;
       case SessionStatement.ShowDigests _ -> AccessLevel.ADMIN;
       case SessionStatement _ -> null;

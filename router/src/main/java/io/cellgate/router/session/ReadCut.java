@@ -58,6 +58,7 @@ public final class ReadCut {
     return binding == null
         && isSet()
         && (statement instanceof SessionStatement.ShowCut
+            || statement instanceof SessionStatement.ShowBinlog
             || (!(statement instanceof SessionStatement)
                 && CatalogChecks.dependsOnCatalog(statement)));
   }

@@ -7,6 +7,7 @@ import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.mysql.DescriptorBudget;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.ProtocolError;
+import io.cellgate.router.binlog.BinlogSource;
 import io.cellgate.router.statistics.StatementDurations;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.router.variables.SystemVariables;
@@ -59,6 +60,10 @@ final class ServerState {
   final SharedBudget transactionPermits;
   final SharedBudget longSnapshotPermits;
   final @Nullable ReadLog readLog;
+
+  /** Set before the server listens. */
+  volatile @Nullable BinlogSource binlog;
+
   private final Account rootAccount;
   private final long startNanos;
 

@@ -3,6 +3,7 @@ package io.cellgate.router.session;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.mysql.BinlogRequest;
 import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.mysql.CommandHandler;
 import io.cellgate.mysql.MysqlConnection;
@@ -157,6 +158,11 @@ final class Session implements CommandHandler {
   @Override
   public void killConnection(long connectionId) {
     dispatcher.killConnection(connectionId, false);
+  }
+
+  @Override
+  public void dumpBinlog(BinlogRequest request) {
+    responder.runGuarded(() -> dispatcher.dumpBinlog(request));
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.router.statistics.StatementDurations.Kind;
+import io.cellgate.router.variables.CatalogVariables;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.router.variables.UserVariables;
@@ -84,6 +85,12 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   /** The calls on named locks of the running statement, if it has any. */
   @Nullable LockCalls lockCalls;
+
+  /** The values of gtid_executed and gtid_purged for the running statement, if it names them. */
+  @Nullable Map<String, Object> gtidVariables;
+
+  /** The cut of FLUSH TABLES WITH READ LOCK, or 0; see {@link BinlogStatements}. */
+  long readLockPosition;
 
   /** Whether a statement is planned only to describe it, so that those calls have no results. */
   boolean isDescribing;
@@ -171,6 +178,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     replicaStatementCount = 0;
     primaryStatementCount = 0;
     lastInsertId = 0;
+    readLockPosition = 0;
     diagnostics.reset();
   }
 
@@ -184,6 +192,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   void beginStatement() {
     statementTime = null;
+    gtidVariables = null;
     server.counters.statements.increment();
   }
 
@@ -268,6 +277,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     if (catalog.getGeneration() != plainGeneration
         && !catalog.hasLocks()
         && !settings.retainsSnapshot
+        && readLockPosition == 0
         && !transaction.readCut.isSet()
         && !connection.isDumpProgram()
         && namedLocks.isEmpty()
@@ -464,8 +474,21 @@ public final class SessionState implements StatementEnvironment, VariableReader 
       case "collation_database" -> getDatabaseCollation().getName();
       case "character_set_database" -> getDatabaseCollation().getCharacterSet();
       case "last_insert_id", "identity" -> getSessionValue(SessionValue.LAST_INSERT_ID);
-      default -> (system.global() ? server.defaultSettings : settings).getValue(system.name());
+      case SystemVariables.GTID_EXECUTED, SystemVariables.GTID_PURGED -> getGtids(system.name());
+      default ->
+          CatalogVariables.listValues(getCatalog())
+              .getOrDefault(
+                  system.name(),
+                  (system.global() ? server.defaultSettings : settings).getValue(system.name()));
     };
+  }
+
+  private Object getGtids(String variable) {
+    Object value = gtidVariables == null ? null : gtidVariables.get(variable);
+    if (value == null && !isDescribing && getCatalog().findBinlog() != null) {
+      throw SqlError.unsupported("@@" + variable + " here; read it with its own SELECT");
+    }
+    return Objects.requireNonNullElse(value, "");
   }
 
   @Override
@@ -508,7 +531,9 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   @Override
   public long getBudgetOwner() {
-    return hasAccess(AccessLevel.READ_ONLY) ? principal.accountId() : SharedBudget.RESTRICTED_OWNER;
+    return hasAccess(AccessLevel.READ_ONLY) || !getGrants().getPrivileges().isEmpty()
+        ? principal.accountId()
+        : SharedBudget.RESTRICTED_OWNER;
   }
 
   @Override

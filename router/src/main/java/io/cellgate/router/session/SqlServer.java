@@ -10,9 +10,12 @@ import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.mysql.CursorStorage;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.ServerSettings;
+import io.cellgate.router.binlog.BinlogSource;
+import io.cellgate.router.binlog.ConsumerStatus;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.catalog.Account;
+import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
@@ -97,6 +100,24 @@ public final class SqlServer implements AutoCloseable {
 
   public Map<String, DurationHistogram.Snapshot> getStatementDurations() {
     return server.statementDurations.takeSnapshots();
+  }
+
+  /** Must precede {@link #listen}. */
+  public void setBinlog(BinlogSource binlog) {
+    server.binlog = binlog;
+  }
+
+  public List<ConsumerStatus> listBinlogConsumers() {
+    BinlogSource binlog = server.binlog;
+    return binlog == null ? List.of() : binlog.listConsumers();
+  }
+
+  public Catalog getCatalog() {
+    return server.catalogs.getCatalog();
+  }
+
+  public SharedBudget getQueryMemory() {
+    return server.clientMemory.queries;
   }
 
   public ClientGate getGate() {

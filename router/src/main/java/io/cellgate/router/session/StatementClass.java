@@ -32,7 +32,11 @@ enum StatementClass {
       case SessionStatement.Commit commit -> commit.chain() ? COMMIT_AND_CHAIN : COMMIT;
       case SessionStatement.SetVariables _ -> hasRequestedCommit ? COMMIT : OTHER;
       case DdlStatement.Temporary _ -> ROWS;
-      case SessionStatement.LockTables _, SessionStatement.UnlockTables _, DdlStatement _ -> COMMIT;
+      case SessionStatement.LockTables _,
+          SessionStatement.UnlockTables _,
+          SessionStatement.FlushTables _,
+          DdlStatement _ ->
+          COMMIT;
       case SessionStatement.RollbackToSavepoint _, SessionStatement.ReleaseSavepoint _ ->
           SAVEPOINT_CLEANUP;
       case SessionStatement.ShowWarnings _,
@@ -41,6 +45,7 @@ enum StatementClass {
           SessionStatement.ShowProcessList _,
           SessionStatement.ShowDigests _,
           SessionStatement.ShowCut _,
+          SessionStatement.ShowBinlog _,
           SessionStatement.Use _ ->
           AUXILIARY;
       case SessionStatement _ -> OTHER;

@@ -6,6 +6,7 @@ import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.mysql.BinlogRequest;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.variables.AccountDefaults;
 import io.cellgate.router.variables.VariableAssignment;
@@ -46,6 +47,7 @@ final class StatementDispatcher {
   private final Responder responder;
   private final QueryRunner queries;
   private final ShortPath shortPath;
+  private final BinlogStatements binlog;
   private Cancellable runningDdl = Cancellable.NONE;
 
   /** The last long snapshot's cut, which outlives the history from which replicas compute it. */
@@ -59,6 +61,7 @@ final class StatementDispatcher {
     this.responder = responder;
     this.queries = new QueryRunner(state, responder);
     this.shortPath = new ShortPath(state, responder, this, queries);
+    this.binlog = new BinlogStatements(state, responder);
   }
 
   /** {@code hintToken} is the token in the statement's POSITION_TOKEN hint. */
@@ -217,6 +220,11 @@ final class StatementDispatcher {
       beginLongSnapshot(null, () -> authorizeAndExecute(template, parameters));
       return;
     }
+    if (binlog.needsGtidVariables(statement)) {
+      runInDumpSnapshot(
+          () -> binlog.readGtidVariables(() -> authorizeAndExecute(template, parameters)));
+      return;
+    }
     LockCalls lockCalls = LockCalls.find(template, parameters, state, responder);
     state.lockCalls = lockCalls;
     if (lockCalls == null) {
@@ -282,11 +290,16 @@ final class StatementDispatcher {
   /** Leaves DDL running, as MySQL does when its client disconnects. */
   void interruptQuery() {
     state.namedLocks.interruptAcquisition();
+    binlog.interrupt();
     queries.interrupt(ClusterClient.createInterruptedError());
   }
 
   boolean isRunningWithoutCommit() {
-    return queries.isRunningWithoutCommit() || state.namedLocks.isAcquiring();
+    return queries.isRunningWithoutCommit() || state.namedLocks.isAcquiring() || binlog.isRunning();
+  }
+
+  void dumpBinlog(BinlogRequest request) {
+    binlog.dumpBinlog(request);
   }
 
   void resumeOutput() {
@@ -351,6 +364,9 @@ final class StatementDispatcher {
   }
 
   private void executeSessionStatement(SessionStatement statement, @Nullable Object[] parameters) {
+    if (state.readLockPosition != 0 && binlog.answerUnderReadLock(statement)) {
+      return;
+    }
     switch (statement) {
       case SessionStatement.Begin begin -> transaction.commitForBegin(continueWithBegin(begin));
       case SessionStatement.Commit(boolean chain) when chain ->
@@ -394,6 +410,13 @@ final class StatementDispatcher {
               responder.continueWith(
                   rows -> queries.run(StatusQueries.showDigests(show, rows), parameters)));
       case SessionStatement.ShowCut _ -> showCut(parameters);
+      case SessionStatement.ShowBinlog show ->
+          binlog.showBinlog(show, rows -> queries.run(rows, parameters));
+      case SessionStatement.FlushTables(boolean withReadLock) ->
+          commitAndRun(
+              withReadLock
+                  ? () -> binlog.lockTables(next -> beginLongSnapshot(null, next))
+                  : responder::sendOk);
     }
   }
 

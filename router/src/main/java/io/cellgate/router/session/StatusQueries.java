@@ -2,7 +2,9 @@ package io.cellgate.router.session;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.cellgate.router.binlog.BinlogSource;
 import io.cellgate.router.statistics.DigestTable;
+import io.cellgate.router.variables.CatalogVariables;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.Warning;
@@ -33,6 +35,11 @@ final class StatusQueries {
     Map<String, Object> values = new TreeMap<>();
     for (String name : settings.getVariables().getNames()) {
       values.put(name, settings.formatValue(name));
+    }
+    CatalogVariables.listValues(state.getCatalog())
+        .forEach((name, value) -> values.put(name, settings.formatValue(name, value)));
+    if (state.gtidVariables != null) {
+      values.putAll(state.gtidVariables);
     }
     values.put(
         SystemVariables.POSITION_TOKEN,
@@ -154,6 +161,31 @@ final class StatusQueries {
             .mapToObj(shard -> createRow((long) shard, logIndexes.get(shard), position, token))
             .toList();
     return selectRows(columns, rows, null);
+  }
+
+  /** Has no row for null, which stands for a disabled binlog. */
+  static Select showBinlogStatus(BinlogSource.@Nullable Coordinates end) {
+    return selectRows(
+        List.of(
+            createTextColumn("File"),
+            createIntegerColumn("Position"),
+            createTextColumn("Binlog_Do_DB"),
+            createTextColumn("Binlog_Ignore_DB"),
+            createTextColumn("Executed_Gtid_Set")),
+        end == null
+            ? List.of()
+            : List.of(createRow(end.fileName(), end.offset(), "", "", end.executedGtids())),
+        null);
+  }
+
+  static Select showBinlogs(List<BinlogSource.FileSize> files) {
+    return selectRows(
+        List.of(
+            createTextColumn("Log_name"),
+            createIntegerColumn("File_size"),
+            createTextColumn("Encrypted")),
+        files.stream().map(file -> createRow(file.fileName(), file.byteCount(), "No")).toList(),
+        null);
   }
 
   static Select showAnalyzedTables(List<TableDefinition> tables) {

@@ -115,7 +115,10 @@ public final class SessionSettings {
 
   /** Returns the value as SHOW VARIABLES and session tracking print it. */
   public String formatValue(String name) {
-    Object value = getValue(name);
+    return formatValue(name, getValue(name));
+  }
+
+  public String formatValue(String name, @Nullable Object value) {
     if (variables.getDefinition(name).isBoolean()) {
       return Values.isTrue(value) ? "ON" : "OFF";
     }

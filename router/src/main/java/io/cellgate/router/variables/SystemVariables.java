@@ -29,6 +29,8 @@ public final class SystemVariables {
   static final String COLLATION_CONNECTION = "collation_connection";
   static final String FOREIGN_KEY_CHECKS = "foreign_key_checks";
   static final String TABLE_LOCK_TIMEOUT = "lock_wait_timeout";
+  public static final String GTID_EXECUTED = "gtid_executed";
+  public static final String GTID_PURGED = "gtid_purged";
   static final String LOCK_WAIT_TIMEOUT = "innodb_lock_wait_timeout";
   static final String LONG_QUERY_TIME = "long_query_time";
   static final String MAX_EXECUTION_TIME = "max_execution_time";
@@ -51,9 +53,9 @@ public final class SystemVariables {
   public static final String WAIT_TIMEOUT = "wait_timeout";
 
   /**
-   * Dump files set these for replication and statistics, which cellgate lacks. SET ignores them.
+   * Dump files set these for a replica and for statistics, which cellgate lacks. SET ignores them.
    */
-  static final Set<String> GLOBALS_OF_DUMPS = Set.of("gtid_purged", STATISTICS_RECALCULATION);
+  static final Set<String> GLOBALS_OF_DUMPS = Set.of(GTID_PURGED, STATISTICS_RECALCULATION);
 
   private static final int MAX_SHARED_SETTINGS = 256;
   private static final long SECONDS_PER_YEAR = 31_536_000;
@@ -172,6 +174,12 @@ public final class SystemVariables {
   private void defineConstants(SqlServerOptions options) {
     SessionLimits limits = options.limits();
     Map<String, Object> constants = new HashMap<>();
+    constants.put("binlog_checksum", "CRC32");
+    constants.put("binlog_expire_logs_seconds", 0L);
+    constants.put("binlog_format", "ROW");
+    constants.put("binlog_row_image", "FULL");
+    constants.put("binlog_row_metadata", "MINIMAL");
+    constants.put("binlog_row_value_options", "");
     constants.put("character_set_database", "utf8mb4");
     constants.put("character_set_server", "utf8mb4");
     constants.put("character_set_system", "utf8mb4");

@@ -1,9 +1,12 @@
 package io.cellgate.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.cellgate.core.runtime.DurationHistogram;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.replication.RetentionStatus;
+import io.cellgate.router.binlog.ConsumerStatus;
 import io.cellgate.router.routing.RouterStatus;
 import java.util.List;
 import java.util.Map;
@@ -78,5 +81,7 @@ public record ServerStatus(
       Map<String, RouterStatus.Node> nodes,
       DurationHistogram.Snapshot staleness,
       Map<String, DurationHistogram.Snapshot> statementDurations,
-      String lastRefusal) {}
+      String lastRefusal,
+      // A router of an earlier release reports none.
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<ConsumerStatus> binlogConsumers) {}
 }

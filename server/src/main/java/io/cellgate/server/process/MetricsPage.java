@@ -8,6 +8,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.replication.RetentionStatus;
 import io.cellgate.replication.copy.CopyStatus;
+import io.cellgate.router.binlog.ConsumerStatus;
 import io.cellgate.router.routing.ReadMetrics;
 import io.cellgate.router.routing.RouterStatus;
 import io.cellgate.router.statistics.StatementDurations;
@@ -18,6 +19,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A process's status in the Prometheus text format. */
@@ -100,6 +102,14 @@ final class MetricsPage {
   private void addRouterSamples(ServerStatus.Router router) {
     addSample("cellgate_router_cut_age_seconds", toSeconds(router.cutAgeNanos()));
     addSample("cellgate_router_unavailable_shards", router.unavailableShardCount());
+    addSample("cellgate_binlog_consumers", router.binlogConsumers().size());
+    router.binlogConsumers().stream()
+        .collect(Collectors.toMap(ConsumerStatus::serverId, ConsumerStatus::lagNanos, Math::max))
+        .forEach((serverId, lagNanos) ->
+            addSample(
+                "cellgate_binlog_consumer_lag_seconds",
+                "{server_id=\"" + serverId + "\"}",
+                toSeconds(lagNanos)));
     for (int index = 0; index < router.shards().size(); index++) {
       RouterStatus.Shard shard = router.shards().get(index);
       String label = "{shard=\"" + index + "\"";

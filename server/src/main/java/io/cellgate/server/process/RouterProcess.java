@@ -1,6 +1,7 @@
 package io.cellgate.server.process;
 
 import io.cellgate.core.position.PositionClock;
+import io.cellgate.router.binlog.BinlogSource;
 import io.cellgate.router.cache.ResultStore;
 import io.cellgate.router.client.RoutedCluster;
 import io.cellgate.router.cluster.PrimaryProbe;
@@ -49,7 +50,9 @@ public final class RouterProcess {
   private RouterProcess() {}
 
   /** Runs the router {@code id} until the process is stopped or removed. */
-  public static void run(ClusterConfig config, String id) throws IOException, InterruptedException {
+  public static void run(
+      ClusterConfig config, String id, Function<BinlogHost, BinlogSource> startBinlog)
+      throws IOException, InterruptedException {
     ProcessContext context = ProcessContext.open(config, id, "router");
     if (isLeaving(context)) {
       throw new CommandException("'" + id + "' was removed from the cluster");
@@ -117,6 +120,17 @@ public final class RouterProcess {
             () -> view.getConfig().getRouters().stream().map(ProcessConfig::id).toList());
     ClusterAdmin admin = new ClusterAdmin(view, context.credentials());
     SqlServer sqlServer = createSqlServer(context, sqlLoops, links, createPeers(context, admin));
+    sqlServer.setBinlog(
+        startBinlog.apply(
+            new BinlogHost(
+                id,
+                context.process().site(),
+                sqlLoops.getFirst().loop(),
+                clients.getFirst(),
+                sqlServer::getCatalog,
+                () -> view.getConfig().getTopology(),
+                context.credentials(),
+                sqlServer.getQueryMemory())));
     sqlServer.getGate().watchCluster(monitor::getAvailabilityProblem);
     Supervisor supervisor =
         new Supervisor(

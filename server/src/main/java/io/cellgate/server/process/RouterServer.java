@@ -36,7 +36,8 @@ record RouterServer(ClusterMonitor monitor, PrimaryProbe probe, SqlServer sqlSer
             status.nodesById(),
             status.staleness(),
             sqlServer.getStatementDurations(),
-            sqlServer.describeLastRefusal()));
+            sqlServer.describeLastRefusal(),
+            sqlServer.listBinlogConsumers()));
   }
 
   @Override

@@ -53,6 +53,11 @@ public sealed interface SessionStatement extends Statement {
 
   record ShowCut() implements SessionStatement {}
 
+  /** SHOW BINARY LOG STATUS, or SHOW BINARY LOGS if {@code listsFiles}. */
+  record ShowBinlog(boolean listsFiles) implements SessionStatement {}
+
+  record FlushTables(boolean withReadLock) implements SessionStatement {}
+
   /** One element of SET. Names are in lower case. */
   sealed interface Setting {}
 

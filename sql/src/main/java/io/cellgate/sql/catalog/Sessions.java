@@ -9,13 +9,13 @@ import io.cellgate.core.shard.Transaction;
 import java.util.List;
 
 /** Steps that the catalog's short transactions share. */
-final class Sessions {
+public final class Sessions {
   static final long LOCK_WAIT_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
   private Sessions() {}
 
   /** Returns a callback that closes {@code session} and then calls {@code callback}. */
-  static <T> Callback<T> closeBefore(ShardSession session, Callback<T> callback) {
+  public static <T> Callback<T> closeBefore(ShardSession session, Callback<T> callback) {
     return Callback.of(
         result -> {
           session.close();

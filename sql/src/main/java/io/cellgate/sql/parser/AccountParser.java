@@ -49,8 +49,6 @@ final class AccountParser {
       return parseGrant();
     } else if (tokens.accept("REVOKE")) {
       return parseRevoke();
-    } else if (tokens.accept("FLUSH", "PRIVILEGES")) {
-      return new DdlStatement.FlushPrivileges();
     }
     throw tokens.createUnsupportedError(tokens.advance() + " ");
   }

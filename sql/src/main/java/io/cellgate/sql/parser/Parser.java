@@ -62,7 +62,8 @@ public final class Parser {
               tokens.getKeyword(1).equals("USER") && !tokens.isAt("TRUNCATE")
                   ? new AccountParser(tokens).parseStatement()
                   : new DdlParser(tokens, expressions).parseStatement();
-          case "GRANT", "REVOKE", "FLUSH" -> new AccountParser(tokens).parseStatement();
+          case "FLUSH" -> parseFlush(tokens);
+          case "GRANT", "REVOKE" -> new AccountParser(tokens).parseStatement();
           case "TABLE", "VALUES" -> throw tokens.createUnsupportedError("the statement ");
           case String _ when tokens.isAt("SET", "PASSWORD") ->
               new AccountParser(tokens).parseStatement();
@@ -77,6 +78,20 @@ public final class Parser {
       throw SqlError.unsupported("subqueries in SET and SHOW");
     }
     return statement;
+  }
+
+  private static Statement parseFlush(Tokens tokens) {
+    tokens.advance();
+    tokens.acceptAny("LOCAL", "NO_WRITE_TO_BINLOG");
+    if (tokens.accept("PRIVILEGES")) {
+      return new DdlStatement.FlushPrivileges();
+    }
+    boolean isOfTables = tokens.acceptAny("TABLES", "TABLE");
+    boolean withReadLock = isOfTables && tokens.accept("WITH", "READ", "LOCK");
+    if (!isOfTables || !tokens.getType().isTerminator()) {
+      throw tokens.createUnsupportedError(isOfTables ? "FLUSH TABLES " : "FLUSH ");
+    }
+    return new SessionStatement.FlushTables(withReadLock);
   }
 
   private static Statement parseAnalyze(Tokens tokens) {

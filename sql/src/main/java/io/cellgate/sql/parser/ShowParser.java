@@ -41,6 +41,10 @@ final class ShowParser {
       return new SessionStatement.ShowProcessList(full);
     } else if (tokens.accept("STATEMENT", "DIGESTS")) {
       return new SessionStatement.ShowDigests(parseColumnFilter("Digest_text"));
+    } else if (tokens.accept("BINARY", "LOG", "STATUS") || tokens.accept("MASTER", "STATUS")) {
+      return new SessionStatement.ShowBinlog(false);
+    } else if (tokens.accept("BINARY", "LOGS") || tokens.accept("MASTER", "LOGS")) {
+      return new SessionStatement.ShowBinlog(true);
     } else if (tokens.accept("CUT")) {
       return new SessionStatement.ShowCut();
     } else if (tokens.accept("CREATE")) {

@@ -49,7 +49,7 @@ public final class JsonText {
 
   /** Reads the value that starts at the parser's current token. */
   @FunctionalInterface
-  private interface ValueReader<T> {
+  public interface ValueReader<T> {
     T readValue(JsonParser parser) throws IOException;
   }
 
@@ -88,6 +88,11 @@ public final class JsonText {
             ValueBudget.chargeSteps(STEPS_PER_TREE_TOKEN * parser.currentTokenCount());
           }
         });
+  }
+
+  /** Passes the tokens of a JSON value of any size to {@code reader}. */
+  public static <T> T readTokens(String text, ValueReader<T> reader) {
+    return readDocument(STREAM_MAPPER, text, reader);
   }
 
   public static String format(JsonNode node) {
@@ -138,7 +143,8 @@ public final class JsonText {
     }
   }
 
-  private static JsonNode readNode(JsonParser parser, boolean keepsDecimals) throws IOException {
+  /** Reads the value that starts at the current token of {@code parser}. */
+  public static JsonNode readNode(JsonParser parser, boolean keepsDecimals) throws IOException {
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     return switch (parser.currentToken()) {
       case START_ARRAY -> {

@@ -116,7 +116,7 @@ class ParserTest {
         "CALL p()",
         "EXPLAIN FORMAT=JSON SELECT 1",
         "CREATE TABLE t AS TABLE u",
-        "SHOW MASTER STATUS",
+        "SHOW REPLICA STATUS",
         "EXPLAIN ANALYZE DELETE FROM t",
         "CREATE VIEW v AS SELECT 1 WITH CHECK OPTION",
         "CREATE TABLE t (a INT, FOREIGN KEY (a) REFERENCES u (a) MATCH FULL)",
@@ -128,7 +128,7 @@ class ParserTest {
         "GRANT INSERT ON *.* TO u",
         "CREATE USER u@'10.0.0.1' IDENTIFIED BY 'p'",
         "CREATE USER u",
-        "FLUSH TABLES WITH READ LOCK"
+        "FLUSH TABLES t WITH READ LOCK"
       })
   void refusesUnsupportedConstructs(String text) {
     assertThat(getError(text).getCode()).isEqualTo(1235);

@@ -117,6 +117,9 @@ public sealed interface ReplicaRequest extends Request {
       implements ReplicaRequest {
     static final int TAG = 111;
 
+    /** The {@code position} of a reader that is no backup. Needs cluster version 9. */
+    public static final long NO_BACKUP = -1;
+
     @Override
     public void writeTo(ByteWriter writer) {
       writer

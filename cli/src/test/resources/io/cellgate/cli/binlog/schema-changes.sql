@@ -1,0 +1,51 @@
+CREATE DATABASE shop CHARACTER SET utf8mb4 COLLATE utf8mb4_bin;
+USE shop;
+CREATE TABLE parent (id INT PRIMARY KEY, code VARCHAR(10), UNIQUE (code));
+CREATE TABLE t (
+  id INT AUTO_INCREMENT PRIMARY KEY, a INT, b VARCHAR(10) DEFAULT 'x' COMMENT 'it''s b', parent_id INT, sum INT AS (a + 1) STORED,
+  KEY by_a (a) GLOBAL, KEY by_sum (sum), CHECK (sum > 0), FOREIGN KEY (parent_id) REFERENCES parent (id) ON DELETE SET NULL) AUTO_INCREMENT = 5;
+INSERT INTO parent VALUES (1, 'p'), (2, 'q');
+INSERT INTO t (a, b, parent_id) VALUES (1, '10', 1), (2, '20', 2), (3, NULL, NULL);
+DELETE FROM parent WHERE id = 2;
+CREATE VIEW view_t AS SELECT id, a FROM t WHERE a > 1;
+
+ALTER TABLE t ADD COLUMN created TIMESTAMP(6) NOT NULL DEFAULT CURRENT_TIMESTAMP(6) FIRST, ADD c INT NOT NULL, ADD d TEXT DEFAULT ('d') AFTER a;
+UPDATE t SET c = a;
+ALTER TABLE t MODIFY b DECIMAL(6, 1), MODIFY a BIGINT AFTER c;
+CREATE UNIQUE INDEX IF NOT EXISTS by_c ON t (c);
+UPDATE t SET b = b + 1;
+ALTER TABLE t FORCE;
+
+ALTER TABLE t RENAME COLUMN b TO c, RENAME COLUMN c TO b, RENAME INDEX by_c TO by_b, DROP COLUMN d, ADD d INT DEFAULT 4, COMMENT 'swapped';
+ALTER TABLE t ALTER COLUMN d DROP DEFAULT, ADD CONSTRAINT positive CHECK (d > 0);
+ALTER TABLE parent CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_general_ci;
+ALTER TABLE parent RENAME COLUMN id TO number;
+UPDATE t SET d = 5;
+CREATE OR REPLACE VIEW view_t (x) AS SELECT d FROM t;
+
+CREATE TABLE `odd ``name` LIKE parent;
+INSERT INTO `odd ``name` VALUES (1, 'odd');
+RENAME TABLE parent TO swap, `odd ``name` TO parent, swap TO `odd ``name`, view_t TO view_u;
+DROP VIEW view_u;
+ALTER TABLE t RENAME TO app.moved, ADD e INT;
+UPDATE app.moved SET e = 1;
+
+CREATE TABLE keyless (a INT NOT NULL, b INT NOT NULL);
+INSERT INTO keyless VALUES (1, 10), (2, 20);
+ALTER TABLE keyless ADD PRIMARY KEY (a, b);
+UPDATE keyless SET b = 11 WHERE a = 1;
+ALTER TABLE keyless PARTITION BY KEY (b);
+UPDATE keyless SET b = 12 WHERE a = 1;
+ALTER TABLE keyless DROP PRIMARY KEY;
+INSERT INTO keyless VALUES (2, 20);
+CREATE TEMPORARY TABLE scratch (id INT PRIMARY KEY);
+INSERT INTO scratch VALUES (1);
+TRUNCATE parent;
+INSERT INTO parent SELECT id, 'new' FROM scratch;
+
+DROP TABLE scratch, keyless, app.moved;
+ALTER DATABASE shop COLLATE utf8mb4_0900_ai_ci;
+ANALYZE TABLE parent;
+
+USE app;
+DROP DATABASE shop;

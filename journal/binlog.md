@@ -1,0 +1,49 @@
+# A binlog without files
+
+## Problem
+
+The only feed of changes was the incremental export: a round took 8 to 15 s, hid intermediate values, and stopped at `ADD COLUMN`. Nobody could go back to MySQL without a stop.
+The [change stream](change-stream.md) already has whole transactions in commit order. It lacked before images, DDL, numbers for its transactions, and MySQL's protocol.
+
+## Decisions
+
+Only the chosen options were built. Figures marked *prototype* come from a proxy that served synthetic events, and from the real decoder with a rough encoder.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where events are stored | Nowhere. Each consumer's router encodes them from the shards' logs | Files on one router or in one shard need their own replication and failover, and write every change again |
+| GTIDs | A transaction's rank in commit order, under one UUID | Positions as numbers make sets with an interval for each transaction, and Debezium serializes the whole set each time. A UUID for each shard makes that set 13 KB. A sequencer is a central service |
+| Finding a GTID or offset | A checkpoint for each file of 10 s, from which a router encodes and skips | An index of every transaction is as large as a file |
+| Before images | In the commit's log entry, as the bytes between the prefix and suffix that they share with the new value | A replica's history lasts 7 s. Whole images double an update's entry |
+| How a primary knows that it needs them | A flag in the table guard, which every program already checks. Enabling raises all table versions, so no transaction without images commits later | Reading the setting on the node costs a lookup in each transaction while the binlog is off |
+| When it reads them | At a key's first write, under its lock | At the commit, where a read cannot wait for the disk |
+| DDL | Statements derived from the two catalogs, when the change commits | The client's text: see below |
+| Who stores checkpoints | Any router that sees the head unchanged for 25 s takes over, by compare-and-set | A named lock adds leases and fencing, which are not needed, since all routers compute the same checkpoints |
+| A break in the history | A new UUID, whose number 1 is purged, and which is part of the file names | An incident event: Debezium only logs it |
+
+**DDL is derived.** The client's text can name temporary tables, use `IF NOT EXISTS` where MySQL has none, depend on session settings, or not be UTF-8. A rolled-back dump load has no text at all, and a job completes on another router.
+Each was a special case. Columns, indexes and tables have stable ids, so `SchemaDifference` covers them all with the printer of `SHOW CREATE TABLE`.
+The statements are stored in the catalog transaction, so a later release's printer cannot move an offset. The price: a change of constraints is up to three statements, and a replica rebuilds a prefix index whose column was renamed.
+
+**Row order.** The log has net changes in key order. In the prototype a replica stopped with 1452 unless events disabled foreign key checks, and with 1062 when two updates swapped a unique value.
+So events are deletes, updates and then inserts, and an update that takes another updated row's value is split.
+
+**Parallel replicas.** `last_committed` is the last transaction of the file that wrote one of the same keys, index entries included, in a table of 65,536 hashes. Transactions on a table without a key are serial, since a replica finds its rows by value.
+
+**The read lock.** Debezium and `mysqldump` take `FLUSH TABLES WITH READ LOCK` only to make a snapshot and a position agree. Here it opens the snapshot, and later `BEGIN`s keep that one. A real lock would stop 256 shards for each dump.
+
+**Times.** An event's time is its position plus an offset that each checkpoint stores. The offset changes only when it is over 100 ms wrong, as after a stop of the whole cluster. Routers then differ in the times of one file, and in no offset.
+
+## Format
+
+`BinlogEncoder.FORMAT_VERSION` is in every checkpoint. `binlog/src/test/resources/format-1.txt` has the bytes of each event and column type, and `mysqlbinlog` 8.4 decoded them to the expected rows.
+
+## Not covered
+
+- `CREATE TABLE ... SELECT` fills a hidden table and then names it, so its rows precede its definition. It is refused while the binlog is on. Logging the table from its start would show consumers a table that can still fail, under a name that another statement can take.
+- Disks that are all restored from snapshots also restore the checkpoints. A consumer that is ahead gets 1236 only until the cluster has as many transactions again, as with MySQL.
+- `gtid_purged` follows the retention, and not what the nodes' disk limits or moves have removed. A consumer there gets 1236 from the stream.
+
+## Tests changed
+
+`ParserTest.refusesUnsupportedConstructs` had `SHOW MASTER STATUS` and `FLUSH TABLES WITH READ LOCK`, and now has their nearest unsupported forms. `ProgramBoundsTest` lists the two checkpoint programs, whose keys are in their arguments.
