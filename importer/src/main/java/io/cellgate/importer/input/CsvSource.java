@@ -1,5 +1,7 @@
 package io.cellgate.importer.input;
 
+import static java.util.Objects.requireNonNull;
+
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -180,7 +182,7 @@ final class CsvSource implements RecordSource {
     try {
       return records.hasNext() ? records.next() : null;
     } catch (UncheckedIOException e) {
-      throw file.createReadError(e.getCause());
+      throw file.createReadError(requireNonNull(e.getCause()));
     } catch (CsvParseException e) {
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
       if (cause instanceof InvalidInputException invalid) {
