@@ -43,7 +43,7 @@ One small file and two syncs at such a stop, and two messages of cluster version
 
 ## Deletion
 
-The stop records are deleted, in favor of a spare voter. They covered one fault, a SIGTERM 30 s or more into a site loss, cost 510 lines, and caused R173. A spare votes by then, and also covers a power loss, a suspension and a dead host.
+The stop records are deleted, in favor of a [spare voter](spare-voter.md). They covered one fault, a SIGTERM 30 s or more into a site loss, cost 510 lines, and caused R173. A spare votes by then, and also covers a power loss, a suspension and a dead host.
 Two things lose their protection: a clean reboot as a third fault, and one in a cluster that has not finalized version 9.
 
 A node deletes the records that release 1750bcff left, and starts unverified once. Witnesses that still run that release would otherwise confirm an image of the stopped disk, after the replica had counted with its rollback-detection record alone.
@@ -54,4 +54,4 @@ A node ignores that release's requests for a confirmation, so their sender waits
 | `StopRecordsTest`; the nine cases of `CleanRebootTest` about confirmations | Removed with their subject |
 | The other cases of `CleanRebootTest` | Now `RestartDuringSiteLossTest`, where R173's case passes. Its random test no longer requires that a rebooted replica rejoins without a quorum |
 | `RandomFaultsTest.keepsInvariantsAndRecoversWithCleanStops` | Renamed to `…WithSurvivorRestarts`, with the same faults |
-| The two clean reboots in `SiteLossMaintenanceIT` | Removed with their subject |
+| The two clean reboots in `SiteLossMaintenanceIT` | Replaced by the power loss in `SpareVoterIT` |

@@ -21,7 +21,7 @@ The skipped entries are written into the log later, or an image replaces them.
 | To the node and to operators it is unverified, so it serves nothing, and no check counts it as a holder of data | `RaftLog.isVerified`, `RebuildGuard` |
 | A forced recovery keeps the entries after a gap only if a running voter holds the history through it. Otherwise the replica discards them, and counts as empty | `RecoveryPlan`, `abandonGapAbove` |
 
-A learner never skips, and nothing skips before cluster version 8.
+No learner but a spare skips, and nothing skips before cluster version 8.
 
 | Question | Choice | Alternatives |
 |---|---|---|
@@ -82,7 +82,7 @@ A model ran each case once, on five cores of an overloaded machine. Every acknow
 
 ## The first design
 
-The built variant keeps its rules 3, 6 and 9, and replaces 1, 2, 4 and 5. The spare, rules 7 and 8, is not built, so B2 stays open.
+The built variant keeps its rules 3, 6 and 9, and replaces 1, 2, 4 and 5. The spare, rules 7 and 8, was [built later](spare-voter.md).
 
 1. **Base.** A replica that needs a copy starts a new log after a committed entry, its base. The log must store the configuration, which today is only in the engine.
 2. **The base has rows.** For every site other than its own, some replica outside that site has the whole history through the base. So one replica in its own site suffices, or replicas in both other sites.

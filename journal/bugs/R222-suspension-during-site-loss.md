@@ -1,6 +1,8 @@
 # R222: During a site loss, a suspension of one survivor stops its shards until the site returns
 
-Verdict: open. Tests: `UndetectableFaultTest.shardSurvivesASuspensionWhileASiteIsDown` and `shardSurvivesAWallClockStepBesideACleanRebootWhileASiteIsDown`, expected to fail
+Verdict: partly fixed. Tests: `SpareVoterTest.shardWritesThroughASiteLossAndAFurtherFault`; `UndetectableFaultTest.shardSurvivesASuspensionBeforeItsSpareVotes` is expected to fail
+
+A [spare voter](../spare-voter.md) ends both triggers from 15 s after the site loss. The rest of this file holds until then.
 
 Found by a model tester of the core, on real processes. With site c killed, one follower was suspended for 2 s. No write succeeded in 45 s, in two of two runs, and in one of 7db1afcd. After a `SIGSTOP` of 2 s with running clocks, writes resumed. No data is lost.
 

@@ -116,7 +116,7 @@ Of 640 files, 524 are fixed, 43 partly fixed, 27 are open, 8 were not reproduced
 | [C21](C21-abandoned-index-build.md) | A unique index whose rebuild fails refuses new keys until an operator acts | fixed | `CatalogRepairTest` |
 | [C22](C22-lost-client-with-unread-result.md) | A lost client with an unread result holds its locks for 5 minutes | fixed | `PeerLivenessTest`, `StalledClientTest` |
 | [C23](C23-native-heap-aborts.md) | Two aborts with a corrupted native heap | breaks no promise |  |
-| [B2](B2-reboot-during-site-loss.md) | A reboot during a site loss stops shards until the site returns | partly fixed | `RestartDuringSiteLossTest`, `RandomFaultsTest`, `SiteLossMaintenanceIT`, `UndetectableFaultTest` |
+| [B2](B2-reboot-during-site-loss.md) | A reboot during a site loss stops shards until the site returns | partly fixed | `SpareVoterTest`, `SpareVoterIT`, `RandomFaultsTest`, `SiteLossMaintenanceIT`, `UndetectableFaultTest` |
 | [B3](B3-power-loss-with-missing-host.md) | After a power loss everywhere, one missing host stops its shards | open | `UndetectableFaultTest` |
 | [B5](B5-cut-off-router-keeps-clients.md) | A router that is cut off keeps its clients | fixed | `CutOffRouterTest` |
 | [B6](B6-rolling-restart-closes-connections.md) | A rolling restart gives clients connection errors | breaks no promise |  |
@@ -641,7 +641,7 @@ Of 640 files, 524 are fixed, 43 partly fixed, 27 are open, 8 were not reproduced
 | [R219](R219-returning-peer-reopens-refuted-alarm.md) | A node that returns from a lost site stops shards that were serving | fixed | `RevertedMachineTest` |
 | [R220](R220-replay-never-ends-at-gap-limit.md) | A replay never ends once the log after its gap reaches the node's limit | fixed | `LogGapTest` |
 | [R221](R221-late-clock-correction-misses-veto.md) | A wall clock that is corrected after the peer's gain gives no veto | fixed | `RevertedMachineTest` |
-| [R222](R222-suspension-during-site-loss.md) | During a site loss, a suspension of one survivor stops its shards until the site returns | open | `UndetectableFaultTest` |
+| [R222](R222-suspension-during-site-loss.md) | During a site loss, a suspension of one survivor stops its shards until the site returns | partly fixed | `SpareVoterTest`, `UndetectableFaultTest` |
 | [R223](R223-refused-lock-call-keeps-transaction.md) | A refused SELECT GET_LOCK leaves its transaction open | fixed | `NamedLockTest` |
 | [R224](R224-router-pause-expires-snapshot.md) | A router's pause of 9 s rolls back its transactions that have only read | open | `LockQueueScenarioTest` |
 | [R225](R225-low-disk-space-disables-skips.md) | After a time with little disk space, a replica skips nothing for the rest of its replay | fixed | `LogGapTest` |

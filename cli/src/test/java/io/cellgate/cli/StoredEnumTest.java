@@ -48,6 +48,7 @@ class StoredEnumTest {
           sql.schema.ForeignKey$Action, NO_ACTION=00 RESTRICT=01 CASCADE=02 SET_NULL=03
           sql.catalog.StatementJob$State, RUNNING=00 COMPLETED=01 FAILED=02
           sql.catalog.IdCounter$Status, VALID=00 NEEDS_SCAN=01 NEEDS_RESET=02
+          replication.ShardConfiguration$MoveKind, COPY=00 SPARE=01 RETURN=02
           transport.protocol.SnapshotKind, EXPORT=00 TRANSACTION=01 SCAN=02 NAMED=03
           """)
   void constantsKeepTheirBytes(String className, String expectedBytes)

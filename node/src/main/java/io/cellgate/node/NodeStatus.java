@@ -40,7 +40,9 @@ public record NodeStatus(
   public enum Role {
     PRIMARY,
     REPLICA,
-    RECOVERING
+    RECOVERING,
+    /** It votes in place of a silent replica, and may have no rows. */
+    SPARE
   }
 
   /** A PREPARE whose RESOLVE this replica has not applied. */

@@ -52,6 +52,9 @@ public interface ReplicatedLog {
   /** Returns whether this replica is verified, and its log has no gap. */
   boolean canServeReads();
 
+  /** Returns whether this replica is a verified spare that counts toward quorums, gap or not. */
+  boolean isVotingSpare();
+
   long getTerm();
 
   /**

@@ -177,7 +177,7 @@ final class RetentionMonitor {
   private Set<String> selectPeers(BiPredicate<RaftLog, PeerNode> filter) {
     Set<String> nodeIds = new TreeSet<>();
     for (RaftLog raftLog : raftLogs) {
-      for (String nodeId : raftLog.listMemberNodeIds()) {
+      for (String nodeId : raftLog.listReplayingNodeIds()) {
         if (filter.test(raftLog, health.getPeer(nodeId))) {
           nodeIds.add(nodeId);
         }

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.codec.CodedEnum;
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.version.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,13 +32,42 @@ public record ShardConfiguration(long version, List<ReplicaSpec> voters, @Nullab
 
   private static final int FORMAT_VERSION = 1;
 
+  /** Ends with the kind of the move. Only a configuration with a spare has this format. */
+  private static final int SPARE_FORMAT_VERSION = 2;
+
   /**
    * The replacement of the voter {@code outgoingId} by {@code incoming}.
    *
    * @param joint false while {@code incoming} is a learner; true once every quorum needs both the
    *     old and the new voters
+   * @param kind absent from the JSON of release 1750bcff, which has only copies
    */
-  public record Move(ReplicaSpec incoming, String outgoingId, boolean joint) {}
+  public record Move(ReplicaSpec incoming, String outgoingId, boolean joint, MoveKind kind) {
+    public Move {
+      kind = Objects.requireNonNullElse(kind, MoveKind.COPY);
+    }
+  }
+
+  /** See journal/spare-voter.md. */
+  public enum MoveKind implements CodedEnum {
+    /** The learner copies the shard, and the outgoing voter is then deleted. */
+    COPY(0),
+    /** The learner is a spare, which votes without rows. The move ends by starting a RETURN. */
+    SPARE(1),
+    /** The voter that a spare has replaced is the learner, until it has caught up. */
+    RETURN(2);
+
+    private final int code;
+
+    MoveKind(int code) {
+      this.code = code;
+    }
+
+    @Override
+    public int getCode() {
+      return code;
+    }
+  }
 
   public ShardConfiguration {
     voters = List.copyOf(voters);
@@ -56,6 +88,31 @@ public record ShardConfiguration(long version, List<ReplicaSpec> voters, @Nullab
     return move != null && !move.joint() && move.incoming().id().equals(replicaId);
   }
 
+  public boolean hasMove(MoveKind kind) {
+    return move != null && move.kind() == kind;
+  }
+
+  /** Returns the spare, as a learner or as a voter, or null. */
+  public @Nullable ReplicaSpec findSpare() {
+    return findMovingReplica(MoveKind.SPARE, MoveKind.RETURN);
+  }
+
+  /** Returns the member for which the spare votes, or is about to, or null. */
+  public @Nullable ReplicaSpec findReplaced() {
+    return findMovingReplica(MoveKind.RETURN, MoveKind.SPARE);
+  }
+
+  /** Returns the replica that a move of the first kind adds, or one of the second removes. */
+  private @Nullable ReplicaSpec findMovingReplica(MoveKind addingKind, MoveKind removingKind) {
+    if (move == null) {
+      return null;
+    }
+    if (move.kind() == removingKind) {
+      return voters.get(getTargetVoters().indexOf(move.incoming()));
+    }
+    return move.kind() == addingKind ? move.incoming() : null;
+  }
+
   public boolean isJoint() {
     return move != null && move.joint();
   }
@@ -73,7 +130,14 @@ public record ShardConfiguration(long version, List<ReplicaSpec> voters, @Nullab
 
   /** Returns the successor in which {@code learner} prepares to replace {@code outgoingId}. */
   public ShardConfiguration withLearner(ReplicaSpec learner, String outgoingId) {
-    return new ShardConfiguration(version + 1, voters, new Move(learner, outgoingId, false));
+    return new ShardConfiguration(
+        version + 1, voters, new Move(learner, outgoingId, false, MoveKind.COPY));
+  }
+
+  /** Returns the successor in which {@code spare} prepares to vote for {@code replacedId}. */
+  public ShardConfiguration withSpare(ReplicaSpec spare, String replacedId) {
+    return new ShardConfiguration(
+        version + 1, voters, new Move(spare, replacedId, false, MoveKind.SPARE));
   }
 
   /** Returns the successor without a move. It also invalidates every request for this version. */
@@ -91,10 +155,16 @@ public record ShardConfiguration(long version, List<ReplicaSpec> voters, @Nullab
     if (move == null) {
       throw new IllegalStateException("configuration " + version + " has no move");
     }
-    return move.joint()
-        ? new ShardConfiguration(version + 1, getTargetVoters(), null)
-        : new ShardConfiguration(
-            version + 1, voters, new Move(move.incoming(), move.outgoingId(), true));
+    if (!move.joint()) {
+      return new ShardConfiguration(
+          version + 1, voters, new Move(move.incoming(), move.outgoingId(), true, move.kind()));
+    }
+    // The replaced voter stays a member, so it keeps its id, its votes and its log.
+    ReplicaSpec replaced = move.kind() == MoveKind.SPARE ? findReplaced() : null;
+    return new ShardConfiguration(
+        version + 1,
+        getTargetVoters(),
+        replaced == null ? null : new Move(replaced, move.incoming().id(), false, MoveKind.RETURN));
   }
 
   /** Returns why a controller may not follow this configuration by {@code next}, or null. */
@@ -112,6 +182,13 @@ public record ShardConfiguration(long version, List<ReplicaSpec> voters, @Nullab
     }
     if (next.move == null) {
       return null;
+    }
+    if (next.hasMove(MoveKind.RETURN)) {
+      return "only the primary starts the return of a voter that a spare has replaced";
+    }
+    if (next.hasMove(MoveKind.SPARE)
+        && !ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_9)) {
+      return "a spare needs cluster version 9";
     }
     return move == null
         ? next.findPlacementViolation(next.move)
@@ -148,11 +225,15 @@ public record ShardConfiguration(long version, List<ReplicaSpec> voters, @Nullab
 
   /** Returns the payload of this configuration's entry. */
   public byte[] encode() {
-    ByteWriter writer = new ByteWriter().writeRaw(MAGIC).writeByte(FORMAT_VERSION);
+    ByteWriter writer = new ByteWriter().writeRaw(MAGIC);
+    writer.writeByte(findSpare() == null ? FORMAT_VERSION : SPARE_FORMAT_VERSION);
     writer.writeVarLong(version).writeList(voters, ReplicaSpec::writeTo).writeBoolean(move != null);
     if (move != null) {
       move.incoming().writeTo(writer);
       writer.writeString(move.outgoingId()).writeBoolean(move.joint());
+      if (move.kind() != MoveKind.COPY) {
+        writer.writeEnum(move.kind());
+      }
     }
     return writer.toByteArray();
   }
@@ -161,7 +242,7 @@ public record ShardConfiguration(long version, List<ReplicaSpec> voters, @Nullab
     ByteReader reader = new ByteReader(payload);
     reader.skip(MAGIC.length);
     int formatVersion = reader.readByte();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion != FORMAT_VERSION && formatVersion != SPARE_FORMAT_VERSION) {
       throw new IllegalStateException(
           "shard configuration format " + formatVersion + " is from a newer release");
     }
@@ -169,7 +250,13 @@ public record ShardConfiguration(long version, List<ReplicaSpec> voters, @Nullab
         reader.readVarLong(),
         reader.readList(ReplicaSpec::readFrom),
         reader.readBoolean()
-            ? new Move(ReplicaSpec.readFrom(reader), reader.readString(), reader.readBoolean())
+            ? new Move(
+                ReplicaSpec.readFrom(reader),
+                reader.readString(),
+                reader.readBoolean(),
+                formatVersion == FORMAT_VERSION
+                    ? MoveKind.COPY
+                    : reader.readEnum(MoveKind.values()))
             : null);
   }
 
@@ -178,12 +265,17 @@ public record ShardConfiguration(long version, List<ReplicaSpec> voters, @Nullab
     String ids = voters.stream().map(ReplicaSpec::id).collect(Collectors.joining(", "));
     return move == null
         ? "version %d [%s]".formatted(version, ids)
-        : "version %d [%s], %s %s replacing %s"
+        : "version %d [%s], %s %s replacing %s%s"
             .formatted(
                 version,
                 ids,
                 move.joint() ? "voter" : "learner",
                 move.incoming().id(),
-                move.outgoingId());
+                move.outgoingId(),
+                switch (move.kind()) {
+                  case COPY -> "";
+                  case SPARE -> " as a spare";
+                  case RETURN -> ", its spare";
+                });
   }
 }

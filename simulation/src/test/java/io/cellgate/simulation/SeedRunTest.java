@@ -39,6 +39,7 @@ final class SeedRunTest {
             "replication_primary_transfers_total",
             "node_outcome_horizons_total",
             "simulation_replica_rebuilds_total",
+            "simulation_spare_votes_total",
             PrimaryReverter.COUNTER_NAME,
             "node_fences_total",
             "node_ingested_bytes_total",

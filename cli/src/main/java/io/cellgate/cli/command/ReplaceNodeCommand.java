@@ -106,6 +106,7 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
             "%s is now at %s.%n", id, Hosts.formatAddress(replacement.host(), replacement.port()));
       }
       output.printf("Processes informed: %d.%n", informedCount);
+      warnOfSpares(status, ids, output);
       if (!errors.isEmpty()) {
         output.println(
             "These must be restarted with the new file, or informed by repeating this command with --id:"
@@ -197,6 +198,27 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
     if (wasLoopback && !config.getSettings().tls() && !Hosts.isLoopback(replacement.host())) {
       throw new CommandException(
           "this cluster is on loopback without TLS, so --host must be a loopback address");
+    }
+  }
+
+  /**
+   * A commit needs the whole history in two sites, and the emptied replica stops being a holder.
+   */
+  private static void warnOfSpares(ClusterStatus status, List<String> ids, PrintWriter output) {
+    long shardCount =
+        status.replicas().stream()
+            .filter(spare ->
+                spare.role() == ClusterStatus.Role.SPARE
+                    && spare.state() != null
+                    && spare.state().replication().gap() != null
+                    && status.getVoters(spare.shard()).stream()
+                        .anyMatch(voter ->
+                            ids.contains(voter.node()) && voter.site().equals(spare.site())))
+            .count();
+    if (shardCount > 0) {
+      output.printf(
+          "Warning: in %d shards, a spare without rows relies on a replaced replica. If a site is down, they take no writes from that replica's start until one copy has ended. To avoid that, start it once 'cluster status' shows a lag for each spare.%n",
+          shardCount);
     }
   }
 

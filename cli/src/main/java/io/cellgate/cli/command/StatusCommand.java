@@ -71,7 +71,17 @@ final class StatusCommand extends ClusterSubcommand {
     printRemainingDowntimes(status, output);
     printPendingUpgrade(status, output);
     printPartialTransactions(status, output);
-    int moveCount = status.replicas().size() - status.countShards() * Placement.REPLICA_COUNT;
+    long spareCount =
+        config.getPlacementMap().shards().values().stream()
+            .filter(shard -> shard.toConfiguration().findSpare() != null)
+            .count();
+    if (spareCount > 0) {
+      output.println(
+          spareCount
+              + " shards have a spare voter until the replica that it replaces has caught up.");
+    }
+    long moveCount =
+        status.replicas().size() - status.countShards() * Placement.REPLICA_COUNT - spareCount;
     if (moveCount > 0) {
       output.println(moveCount + " replicas are moving; 'cluster moves' shows the progress.");
     }

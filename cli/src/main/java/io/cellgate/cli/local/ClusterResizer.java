@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.ShardConfiguration.MoveKind;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
@@ -174,9 +175,15 @@ public final class ClusterResizer {
     if (reports.isEmpty()) {
       throw new CommandException("no process of the cluster answered");
     }
-    int runningCount =
-        config.getTopology().getReplicas().size()
-            - config.getTopology().getShardCount() * Placement.REPLICA_COUNT;
+    // Nothing moves while a spare votes for a node that is down.
+    long runningCount =
+        config.getPlacementMap().shards().values().stream()
+            .map(PlacementMap.Shard::move)
+            .filter(move ->
+                move != null
+                    && (move.kind() != MoveKind.RETURN
+                        || reports.containsKey(move.incoming().nodeId())))
+            .count();
     List<String> leavingIds =
         config.getProcessIds().stream()
             .filter(id -> config.getState(id) == PlacementMap.State.LEAVING)
@@ -222,7 +229,7 @@ public final class ClusterResizer {
     boolean isCurrent =
         reports.values().stream().allMatch(report -> report.map() == null && report.isStored());
     return new Progress(
-        runningCount,
+        (int) runningCount,
         waitingCount,
         undeletedCount,
         leavingIds,
@@ -255,7 +262,8 @@ public final class ClusterResizer {
                             ? NodeHealth.fromReport(reports.get(id))
                             : NodeHealth.FAILED)
                 .planMoves()
-                .isEmpty();
+                .isEmpty()
+            && !hasVoterWithGap();
     List<Integer> unrepairedShards =
         IntStream.range(0, config.getTopology().getShardCount())
             .filter(shard ->
@@ -272,6 +280,13 @@ public final class ClusterResizer {
                   Polling.formatProblems(getProgress().obstacles())));
     }
     return isDone;
+  }
+
+  /** A repair can turn a spare into a lasting voter, which then has to copy its shard. */
+  private boolean hasVoterWithGap() {
+    return admin.getStatus().replicas().stream()
+        .anyMatch(
+            replica -> replica.state() != null && replica.state().replication().gap() != null);
   }
 
   /** Prints the progress until {@code isDone}. An interruption does not stop the moves. */

@@ -150,7 +150,11 @@ class RecoveryPlanTest {
             .toList();
     PlacementMap.Shard configuration =
         new PlacementMap.Shard(
-            0, 1, specs.subList(0, 5), new ShardConfiguration.Move(specs.get(5), "r0", isJoint));
+            0,
+            1,
+            specs.subList(0, 5),
+            new ShardConfiguration.Move(
+                specs.get(5), "r0", isJoint, ShardConfiguration.MoveKind.COPY));
     List<Replica> running =
         Arrays.stream(runningIds).map(id -> createReplica(id, 1, 1, true, Map.of())).toList();
     return RecoveryPlan.fromStatus(

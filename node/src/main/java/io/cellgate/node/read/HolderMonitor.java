@@ -9,6 +9,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.ShardConfiguration.MoveKind;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.Collection;
@@ -61,6 +62,9 @@ final class HolderMonitor {
   /** The version of the configuration whose learner may vote, or -1. */
   private long promotableVersion = -1;
 
+  /** Until this time, the learner counts as caught up. The log asks about no other. */
+  private long caughtUpEndNanoTime = Long.MIN_VALUE;
+
   HolderMonitor(
       NodeContext context,
       Supplier<Topology> topology,
@@ -79,6 +83,7 @@ final class HolderMonitor {
   }
 
   boolean permitsPromotion(long configurationVersion) {
+    caughtUpEndNanoTime = context.loop().nanoTime() + 2 * ROUND_TIMEOUT_NANOS;
     return promotableVersion == configurationVersion;
   }
 
@@ -89,7 +94,7 @@ final class HolderMonitor {
 
   /** {@code getOwnList} returns this replica's answer to {@link SnapshotRequest.ListSnapshots}. */
   void runMaintenance(boolean primary, Supplier<Reply.SnapshotList> getOwnList) {
-    isAwaitingPromotion = primary && hasLearner(context.log().getCommittedConfiguration());
+    isAwaitingPromotion = primary && isPromotionNear(context.log().getCommittedConfiguration());
     isRecordingHolders = primary && !recorder.listLiveRecords().isEmpty();
     if (!isAwaitingPromotion) {
       promotableVersion = -1;
@@ -117,13 +122,13 @@ final class HolderMonitor {
     long intervalNanos =
         isActive || !next.equals(configuration) ? ACTIVE_INTERVAL_NANOS : getCheckIntervalNanos();
     long delayNanos =
-        isActive || next.move() != null ? 0 : RetainedSnapshot.getCheckDelayNanos(context);
+        isActive || next.hasMove(MoveKind.COPY) ? 0 : RetainedSnapshot.getCheckDelayNanos(context);
     return elapsedNanos >= intervalNanos + delayNanos
         && context.loop().nanoTime() - lastIdleNanoTime >= delayNanos;
   }
 
   private long getCheckIntervalNanos() {
-    return hasLearner(configuration)
+    return isPromotionNear(configuration)
         ? HANDOVER_INTERVAL_NANOS
         : RetainedSnapshot.getCheckIntervalNanos(cuts.getMonitoredCuts());
   }
@@ -147,8 +152,17 @@ final class HolderMonitor {
     return topology.get().getReplicas(context.spec().shard());
   }
 
+  /** A spare takes no cuts, since the voter that it replaces stays a member. */
   private static boolean hasLearner(ShardConfiguration configuration) {
-    return configuration.move() != null && !configuration.isJoint();
+    return configuration.move() != null
+        && !configuration.isJoint()
+        && !configuration.hasMove(MoveKind.SPARE);
+  }
+
+  /** The learner of a {@link MoveKind#RETURN} can be silent for hours. */
+  private boolean isPromotionNear(ShardConfiguration candidate) {
+    return hasLearner(candidate)
+        && (candidate.hasMove(MoveKind.COPY) || context.loop().nanoTime() < caughtUpEndNanoTime);
   }
 
   private void finishRound(Map<ReplicaSpec, Reply> current) {

@@ -171,7 +171,7 @@ public final class SnapshotReads {
     return new Reply.SnapshotList(
         primary,
         reads.isReadable(),
-        context.log().canServeReads(),
+        context.log().canServeReads() || context.log().isVotingSpare(),
         RecoveryEpoch.fromTerm(context.log().getLastAppended().term()),
         getStatuses(),
         cuts.getEndedCuts(),

@@ -149,6 +149,7 @@ final class FollowerProgress {
             && isResponsive(now)
             && (getSkippedIndex() > 0
                 || needsSnapshot()
+                || isSpareLearner()
                 || (lagStartTime != Long.MAX_VALUE && now - lagStartTime >= skipDelayNanos));
     if (isDue) {
       nextSkipOfferTime = now + SKIP_OFFER_INTERVAL_NANOS;
@@ -220,9 +221,16 @@ final class FollowerProgress {
         && snapshot == null
         && now >= nextSnapshotTime
         && getSkippedIndex() == 0
+        && !isSpareLearner()
         && !replica.hasGap()) {
       snapshot = replica.host.sendSnapshot(index, log.getTerm());
     }
+  }
+
+  /** A spare that votes gets snapshots: a quorum of all five can need it when it cannot skip. */
+  private boolean isSpareLearner() {
+    Membership membership = replica.getMembership();
+    return membership.isSpare(index) && !membership.isVoter(index);
   }
 
   private void resetNextIndex(long newNextIndex) {
@@ -429,8 +437,12 @@ final class FollowerProgress {
 
   /** Is {@link #isCaughtUp} for a follower that need not be verified. */
   boolean hasWholeLogThrough(long minIndex, long now) {
+    return getSkippedIndex() == 0 && hasSyncedThrough(minIndex, now);
+  }
+
+  /** Is {@link #hasWholeLogThrough} for a follower that may have a gap. */
+  boolean hasSyncedThrough(long minIndex, long now) {
     return acknowledgement != null
-        && acknowledgement.skippedIndex() == 0
         && acknowledgement.matchIndex() >= minIndex
         && now < responsiveUntil
         && replica.host.isConnected(index);

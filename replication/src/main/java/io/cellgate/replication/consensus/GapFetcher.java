@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.GapOptions;
 import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.RecoveryEpoch;
@@ -24,6 +25,7 @@ final class GapFetcher {
   private final LocalReplica replica;
   private final EntryLog log;
   private final LongAdder entryCount;
+  private final SpareCopyPolicy sparePolicy;
   private int source = -1;
   private long sourceTerm;
   private long retryTime = Long.MIN_VALUE;
@@ -33,7 +35,8 @@ final class GapFetcher {
 
   private long requestedLastIndex;
 
-  GapFetcher(LocalReplica replica, Counters counters) {
+  GapFetcher(LocalReplica replica, GapOptions options, Counters counters) {
+    this.sparePolicy = new SpareCopyPolicy(replica, options.spareCopyDelayNanos());
     this.entryCount = counters.getCounter("replication_log_gap_entries_total");
     this.replica = replica;
     this.log = replica.log;
@@ -57,7 +60,7 @@ final class GapFetcher {
 
   private void startRequests(int newSource, long now) {
     LogGap gap = log.findGap();
-    if (gap != null && log.findFilledEntry() != null) {
+    if (gap != null && log.findFilledEntry() != null && !sparePolicy.isCopyDeferred(now)) {
       source = newSource;
       sourceTerm = log.getTerm();
       // The jitter keeps a retry from always following the pre-vote of the same candidate.

@@ -222,6 +222,15 @@ public final class LocalReplica {
     return getDiskState() == RecoveryState.VERIFIED;
   }
 
+  public boolean isSpare() {
+    return getMembership().isSpare(index);
+  }
+
+  /** See {@link ReplicatedLog#isVotingSpare}. */
+  public boolean isVotingSpare() {
+    return isVerified() && isSpare() && getMembership().isVoter(index);
+  }
+
   /** Applies {@code event} to the verification state, and ends what the new state invalidates. */
   public void applyEvent(Verification.Event event) {
     boolean wasVerified = isVerified();

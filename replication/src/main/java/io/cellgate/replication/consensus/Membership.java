@@ -21,10 +21,15 @@ public final class Membership {
 
   private final int[] targetVoters;
 
+  /** See {@link ShardConfiguration#findSpare}; -1 if there is none. */
+  private final int spare;
+
   Membership(ShardConfiguration configuration, PeerTable peers) {
     this.configuration = configuration;
     members = register(configuration.getMembers(), peers);
     targetVoters = register(configuration.getTargetVoters(), peers);
+    ReplicaSpec spareSpec = configuration.findSpare();
+    spare = spareSpec == null ? -1 : peers.register(spareSpec);
     int[] oldVoters = register(configuration.voters(), peers);
     voters = configuration.isJoint() ? members : oldVoters;
     halves =
@@ -58,6 +63,10 @@ public final class Membership {
 
   boolean isVoter(int replica) {
     return indexOf(voters, replica) >= 0;
+  }
+
+  public boolean isSpare(int replica) {
+    return replica == spare;
   }
 
   /** Returns whether {@code replica} is a voter, and stays one after the move. */

@@ -3,6 +3,8 @@ package io.cellgate.replication.consensus;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.ShardConfiguration.MoveKind;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a primary takes the next step of a move, so that no controller is needed for it. */
@@ -27,14 +29,15 @@ final class MoveDriver {
    *
    * @param incoming the replica that the move adds, or null if it is this primary
    * @param isOutgoing whether the move removes this primary
-   * @param isPromotionPermitted whether the state machine lets the learner vote
+   * @param isPromotionPermitted whether the state machine lets the learner vote; asked only once
+   *     the learner has caught up
    * @param requiredIndex a recently committed index
    */
   @Nullable ShardConfiguration findNextStep(
       ShardConfiguration current,
       @Nullable FollowerProgress incoming,
       boolean isOutgoing,
-      boolean isPromotionPermitted,
+      BooleanSupplier isPromotionPermitted,
       long requiredIndex,
       long now) {
     if (current.version() != version) {
@@ -53,14 +56,20 @@ final class MoveDriver {
       return null;
     }
     dropTime = incoming.isResponsive(now) ? NEVER : Math.min(dropTime, now + LEARNER_TIMEOUT_NANOS);
-    if (now >= dropTime) {
+    if (now >= dropTime && !current.hasMove(MoveKind.RETURN)) {
       return current.withoutLearner();
+    }
+    if (current.hasMove(MoveKind.SPARE)) {
+      // The replaced voter stays a member, so its cuts need no handover.
+      return incoming.isVerified() && incoming.hasSyncedThrough(requiredIndex, now)
+          ? current.advanceMove()
+          : null;
     }
     if (!incoming.isCaughtUp(requiredIndex, now)) {
       return null;
     }
     promotionTime = Math.min(promotionTime, now + READINESS_TIMEOUT_NANOS);
-    return isPromotionPermitted && (incoming.isEligible() || now >= promotionTime)
+    return isPromotionPermitted.getAsBoolean() && (incoming.isEligible() || now >= promotionTime)
         ? current.advanceMove()
         : null;
   }

@@ -26,10 +26,12 @@ final class SkipPolicy {
     this.followers = followers;
   }
 
-  /** Sends each lagging voter an offer, if one is due and possible. */
+  /** Sends each lagging voter or spare an offer, if one is due and possible. */
   void sendOffers(long now) {
     for (FollowerProgress follower : followers) {
-      if (follower.takeSkipOfferTurn(now) && replica.getMembership().isVoter(follower.index)) {
+      if (follower.takeSkipOfferTurn(now)
+          && (replica.getMembership().isVoter(follower.index)
+              || replica.getMembership().isSpare(follower.index))) {
         EntryId skipped = findSkippableEntry(follower.index, now);
         if (skipped != null) {
           follower.offerSkip(skipped);

@@ -196,6 +196,23 @@ final class MembershipRulesTest {
   }
 
   @Test
+  void unverifiedSpareIsNotPromoted() throws IOException {
+    startReplica(0, 0);
+    winElection(1, 2);
+    acknowledge(RecoveryState.VERIFIED, 1, 2);
+    ShardConfiguration learning =
+        node.replica.getMembership().configuration.withSpare(ScriptedReplica.SPECS.get(5), "4");
+    assertThat(node.consensus.changeConfiguration(learning)).isNull();
+    node.syncLog();
+    acknowledge(RecoveryState.VERIFIED, 1, 2);
+    acknowledge(RecoveryState.UNVERIFIED, 5);
+    assertThat(node.replica.getMembership().configuration).isEqualTo(learning);
+
+    acknowledge(RecoveryState.VERIFIED, 5);
+    assertThat(node.replica.getMembership().configuration).isEqualTo(learning.advanceMove());
+  }
+
+  @Test
   void newPrimaryChangesNothingBeforeItsFirstEntryCommits() throws IOException {
     startReplica(0, 0);
     winElection(1, 2);

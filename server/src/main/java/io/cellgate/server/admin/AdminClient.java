@@ -12,17 +12,22 @@ import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Sends admin requests to many processes at once. Thread-safe. */
-final class AdminClient implements AutoCloseable {
+final class AdminClient implements AdminTransport {
   private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(20);
+  private static final long PROBE_TIMEOUT_SECONDS = 1;
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -31,6 +36,9 @@ final class AdminClient implements AutoCloseable {
   private final NettyEventLoop loop = loops.getLoops().getFirst();
   private final NettyNetwork network;
   private final Map<String, Session> sessions = new HashMap<>();
+
+  /** The processes that the last {@link #selectResponsive} omitted. Only the loop uses it. */
+  private final Set<String> silentIds = new HashSet<>();
 
   /** The JSON of a reply, or the reason why none arrived. */
   private record Response(byte @Nullable [] json, String error) {}
@@ -46,8 +54,8 @@ final class AdminClient implements AutoCloseable {
         }));
   }
 
-  /** Returns the reply of each of {@code ids}; an unreachable process's is a failure. */
-  Map<String, AdminReply> sendRequest(Collection<String> ids, AdminRequest request) {
+  @Override
+  public Map<String, AdminReply> sendRequest(Collection<String> ids, AdminRequest request) {
     byte[] json = Json.encode(request);
     Map<String, CompletableFuture<Response>> responses = new LinkedHashMap<>();
     loop.execute(network::closeOutdatedConnections);
@@ -59,6 +67,40 @@ final class AdminClient implements AutoCloseable {
     Map<String, AdminReply> replies = new LinkedHashMap<>();
     responses.forEach((id, response) -> replies.put(id, decodeReply(waitForResponse(response))));
     return replies;
+  }
+
+  @Override
+  public List<String> selectResponsive(Collection<String> ids, AdminRequest probe) {
+    byte[] json = Json.encode(probe);
+    loop.callAndWait(() -> startProbes(ids, json))
+        .completeOnTimeout(null, PROBE_TIMEOUT_SECONDS, SECONDS)
+        .join();
+    return loop.callAndWait(() -> {
+      silentIds.clear();
+      ids.stream().filter(id -> !hasAnswered(id)).forEach(silentIds::add);
+      return ids.stream().filter(this::hasAnswered).toList();
+    });
+  }
+
+  /** Returns the end of the probes of the processes that were not silent. */
+  private CompletableFuture<Void> startProbes(Collection<String> ids, byte[] json) {
+    network.closeOutdatedConnections();
+    List<CompletableFuture<Response>> awaited = new ArrayList<>();
+    for (String id : ids) {
+      if (!sessions.containsKey(id)) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        getSession(id).sendRequest(json, response);
+        if (!silentIds.contains(id)) {
+          awaited.add(response);
+        }
+      }
+    }
+    return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private boolean hasAnswered(String id) {
+    Session session = sessions.get(id);
+    return session != null && session.hasAnswered;
   }
 
   @Override
@@ -98,6 +140,7 @@ final class AdminClient implements AutoCloseable {
     private final Connection connection;
     private final Queue<CompletableFuture<Response>> pendingResponses = new ArrayDeque<>();
     private Cancellable timeout = Cancellable.NONE;
+    private boolean hasAnswered;
     private String closeReason = "it is not running or not reachable";
 
     Session(String id) {
@@ -115,6 +158,7 @@ final class AdminClient implements AutoCloseable {
 
     @Override
     public void onMessage(ByteReader message) {
+      hasAnswered = true;
       pendingResponses.remove().complete(new Response(message.readRaw(message.getRemaining()), ""));
       restartTimeout();
     }

@@ -4,10 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.ShardConfiguration.MoveKind;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Faults;
-import io.cellgate.server.config.Placement;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.InjectedLinks.SiteLink;
@@ -30,7 +31,7 @@ public final class ClusterAdmin implements AutoCloseable {
   private static final int MAX_PULL_COUNT = 8;
 
   private final PlacementView view;
-  private final AdminClient client;
+  private final AdminTransport client;
   private final PlacementExchange exchange;
   private final boolean isOperator;
 
@@ -47,10 +48,14 @@ public final class ClusterAdmin implements AutoCloseable {
    * AdminRequest.FromAnyMember}.
    */
   public ClusterAdmin(PlacementView view, Credentials credentials) {
+    this(view, new AdminClient(credentials), credentials.localId().equals(Credentials.OPERATOR_ID));
+  }
+
+  public ClusterAdmin(PlacementView view, AdminTransport client, boolean isOperator) {
     this.view = view;
-    this.client = new AdminClient(credentials);
+    this.client = client;
     this.exchange = new PlacementExchange(view, client);
-    this.isOperator = credentials.localId().equals(Credentials.OPERATOR_ID);
+    this.isOperator = isOperator;
   }
 
   /** Returns the operator's credentials, with addresses that follow {@code view}. */
@@ -206,7 +211,12 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Makes {@code replica} its shard's primary. */
   public void movePrimary(ReplicaSpec replica) {
     List<ReplicaSpec> replicas = getConfig().getReplicas(replica.shard());
-    if (replicas.size() > Placement.REPLICA_COUNT) {
+    ShardConfiguration configuration = getConfig().getShard(replica.shard()).toConfiguration();
+    if (replica.equals(configuration.findSpare()) || replica.equals(configuration.findReplaced())) {
+      throw new CommandException(
+          replica.id() + " cannot become primary: it is a spare, or a spare votes in its place");
+    }
+    if (configuration.move() != null && !configuration.hasMove(MoveKind.RETURN)) {
       throw new CommandException(
           "a replica of shard " + replica.shard() + " is being moved; try again afterwards");
     }

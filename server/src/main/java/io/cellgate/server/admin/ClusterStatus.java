@@ -27,6 +27,7 @@ public record ClusterStatus(
     PRIMARY,
     REPLICA,
     LEARNER,
+    SPARE,
     RECOVERING,
     DOWN;
 

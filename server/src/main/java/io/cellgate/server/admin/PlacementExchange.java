@@ -41,10 +41,10 @@ public final class PlacementExchange {
   }
 
   private final PlacementView view;
-  private final AdminClient client;
+  private final AdminTransport client;
   private PlacementMap lastSent;
 
-  PlacementExchange(PlacementView view, AdminClient client) {
+  PlacementExchange(PlacementView view, AdminTransport client) {
     this.view = view;
     this.client = client;
     this.lastSent = view.getConfig().getPlacementMap();
@@ -55,6 +55,12 @@ public final class PlacementExchange {
     return config.getTopology().getSites().stream()
         .flatMap(site -> config.getProcessIds(site).stream().limit(MAX_WITNESSES_PER_SITE))
         .toList();
+  }
+
+  /** See {@link AdminTransport#selectResponsive}. */
+  public List<String> selectResponsive(Collection<String> ids) {
+    return client.selectResponsive(
+        ids, new AdminRequest.SyncPlacement(PlacementMap.EMPTY, view.getDigest(), null));
   }
 
   /** Merges the maps of {@code ids}, and changes none of them. */

@@ -41,7 +41,9 @@ public record ServerStatus(
       return (problem.isEmpty() ? "catching up: " : problem + "; ")
           + replica.copy().describeProgress();
     }
-    if (!replica.replication().problem().isEmpty() || replica.readable()) {
+    if (!replica.replication().problem().isEmpty()
+        || replica.readable()
+        || replica.role() == NodeStatus.Role.SPARE) {
       return replica.replication().problem();
     }
     return "it has no recent freshness proof, so it serves no reads";

@@ -116,7 +116,9 @@ public final class StatusAssembler {
             : role,
         process != null && process.draining(),
         state == null ? 0 : state.readsServed(),
-        state == null || state.appliedIndex() == 0
+        state == null
+                || state.appliedIndex() == 0
+                || (role == ClusterStatus.Role.SPARE && !state.readable())
             ? null
             : TimeUnit.NANOSECONDS.toMillis(getLagNanos(state, highestPosition)),
         state == null ? 0 : state.inDoubt().size(),
@@ -172,12 +174,25 @@ public final class StatusAssembler {
             .map(measured -> TimeUnit.NANOSECONDS.toMicros(measured.readLatencyNanos()))
             .max(Comparator.naturalOrder())
             .orElse(null),
-        getProblem(node),
+        getNodeProblem(node, replicas),
         describeSlowness(getReply(node.id()).status(), measurements),
         stopCheck.findProblems().stream().findFirst().orElse(""),
         remainingDowntimeSeconds.get(node.id()),
         config.getState(node.id()) == PlacementMap.State.LEAVING,
         getReply(node.id()).status());
+  }
+
+  /** A node has not recovered while spares vote for it, although it may serve reads. */
+  private String getNodeProblem(ProcessConfig node, List<ClusterStatus.Replica> replicas) {
+    String problem = getProblem(node);
+    long replacedCount =
+        replicas.stream()
+            .map(replica -> config.getShard(replica.shard()).toConfiguration().findReplaced())
+            .filter(replaced -> replaced != null && replaced.nodeId().equals(node.id()))
+            .count();
+    return problem.isEmpty() && replacedCount > 0
+        ? "catching up: spares still vote for %d of its replicas".formatted(replacedCount)
+        : problem;
   }
 
   /** Returns what the routers in the site of {@code node} measure for it. */

@@ -1,6 +1,8 @@
 package io.cellgate.server.admin;
 
 import io.cellgate.node.NodeStatus;
+import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.ShardConfiguration.MoveKind;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Placement;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
@@ -52,7 +54,7 @@ public final class StopCheck {
       Set<String> servingIds =
           replicas.stream()
               .filter(this::isRemaining)
-              .filter(replica -> replica.role() == ClusterStatus.Role.LEARNER || isServing(replica))
+              .filter(replica -> isLearner(replica) || isServing(replica))
               .map(ClusterStatus.Replica::id)
               .collect(Collectors.toSet());
       long remainingCount =
@@ -93,6 +95,13 @@ public final class StopCheck {
 
   private boolean isRemaining(ClusterStatus.Replica replica) {
     return !ids.contains(replica.node()) && !replica.draining();
+  }
+
+  /** The voter that a spare has replaced is a learner also while it is down. */
+  private boolean isLearner(ClusterStatus.Replica replica) {
+    ShardConfiguration configuration = config.getShard(replica.shard()).toConfiguration();
+    return replica.role() == ClusterStatus.Role.LEARNER
+        || (configuration.hasMove(MoveKind.RETURN) && configuration.isLearner(replica.id()));
   }
 
   private static boolean isServing(ClusterStatus.Replica replica) {

@@ -67,6 +67,11 @@ public record PlacementMap(Map<String, Change> processes, Map<Integer, Shard> sh
       return new ShardConfiguration(version, voters, move);
     }
 
+    /** Returns the proposal that abandons the move. */
+    public Shard withoutLearner() {
+      return create(recoveryEpoch, toConfiguration().withoutLearner());
+    }
+
     /** Returns the sets of voters of which a quorum needs a majority each: two if it is joint. */
     public List<List<ReplicaSpec>> listVoterSets() {
       ShardConfiguration configuration = toConfiguration();

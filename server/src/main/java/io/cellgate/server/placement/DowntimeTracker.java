@@ -42,8 +42,9 @@ final class DowntimeTracker {
     overdueIds.remove(id);
   }
 
-  void recordDown(String id) {
-    downNanoTimes.putIfAbsent(id, nanoClock.getAsLong());
+  /** {@code nanoTime} is when the process was sent the request that it has not answered. */
+  void recordDown(String id, long nanoTime) {
+    downNanoTimes.putIfAbsent(id, nanoTime);
   }
 
   /** Unless {@code active}, the node is being removed, and no catch-up is waited for. */

@@ -3,6 +3,8 @@ package io.cellgate.server.placement;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.ShardConfiguration.MoveKind;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.Placement;
@@ -14,12 +16,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the moves from the present placement to the desired one: no replica on a leaving or failed
@@ -39,8 +43,11 @@ public final class MovePlanner {
   private final Set<String> multiHostSites = new HashSet<>();
   private final Map<String, String> hostsByNode = new HashMap<>();
 
-  /** By shard, its voters after the running and the planned moves. */
+  /** By shard, its voters after the running and the planned moves, except a return. */
   private final List<List<ReplicaSpec>> shards = new ArrayList<>();
+
+  /** The sites of spares and of the voters that they replace, whose loads are temporary. */
+  private final Set<String> spareSites = new HashSet<>();
 
   private final Map<String, Load> loadsByNode = new HashMap<>();
   private final List<Move> moves = new ArrayList<>();
@@ -65,7 +72,15 @@ public final class MovePlanner {
     config.getNodes().forEach(node -> hostsByNode.put(node.id(), node.host()));
     config.getTopology().getSites().forEach(this::addSite);
     for (int shard = 0; shard < config.getTopology().getShardCount(); shard++) {
-      shards.add(new ArrayList<>(config.getShard(shard).toConfiguration().getTargetVoters()));
+      ShardConfiguration configuration = config.getShard(shard).toConfiguration();
+      shards.add(
+          new ArrayList<>(
+              configuration.hasMove(MoveKind.RETURN)
+                  ? configuration.voters()
+                  : configuration.getTargetVoters()));
+      Stream.of(configuration.findSpare(), configuration.findReplaced())
+          .filter(Objects::nonNull)
+          .forEach(replica -> spareSites.add(replica.site()));
       shards.getLast().forEach(this::addLoad);
     }
   }
@@ -73,15 +88,47 @@ public final class MovePlanner {
   /** Returns all moves, the most urgent first. Later ones can depend on earlier ones. */
   public List<Move> planMoves() {
     shards.forEach(this::evacuateShard);
-    shards.forEach(this::restoreSites);
+    shards.stream().filter(voters -> !hasSpare(voters)).forEach(this::restoreSites);
     // The initial placement also weighs the links between nodes, so it stays until something
     // changes.
-    PlacementMap map = config.getPlacementMap();
-    if (!map.processes().isEmpty()
-        || map.shards().values().stream().anyMatch(shard -> shard.version() > 0)) {
-      config.getTopology().getSites().forEach(this::balanceSite);
+    if (!config.getPlacementMap().processes().isEmpty()
+        || shards.stream().anyMatch(this::hasMovedVoter)) {
+      config.getTopology().getSites().stream()
+          .filter(site -> !spareSites.contains(site))
+          .forEach(this::balanceSite);
     }
     return moves;
+  }
+
+  private boolean hasSpare(List<ReplicaSpec> voters) {
+    return config.getShard(voters.getFirst().shard()).toConfiguration().findSpare() != null;
+  }
+
+  private boolean hasMovedVoter(List<ReplicaSpec> voters) {
+    int shard = voters.getFirst().shard();
+    return !hasSpare(voters)
+        && !config
+            .getTopology()
+            .getInitialReplicas(shard)
+            .containsAll(config.getShard(shard).toConfiguration().getTargetVoters());
+  }
+
+  /**
+   * Returns the node for a spare of the voter {@code replaced}, or null: the least loaded one, in
+   * its own site if possible. Later calls count that spare.
+   */
+  @Nullable ProcessConfig planSpare(ReplicaSpec replaced, Predicate<String> isPreferred) {
+    List<ReplicaSpec> voters = config.getShard(replaced.shard()).voters();
+    Optional<ProcessConfig> target =
+        config.getTopology().getSites().stream()
+            .flatMap(site -> findTargets(voters, replaced, site))
+            .min(
+                Comparator.comparing((ProcessConfig node) -> !isPreferred.test(node.id()))
+                    .thenComparing(node -> !node.site().equals(replaced.site()))
+                    .thenComparing(node -> isBusy.test(node.id()))
+                    .thenComparingInt(this::countReplicas));
+    target.ifPresent(node -> getLoad(node.id()).replicas.add(replaced));
+    return target.orElse(null);
   }
 
   /** Returns whether {@code target} may replace {@code outgoing} among {@code voters}. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.ShardConfiguration.MoveKind;
 import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.PlacementMap;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Chooses the planned moves that start now. Each instance chooses once. */
@@ -47,14 +49,18 @@ final class MoveScheduler {
     reports.forEach((id, report) ->
         report.primaryShards().forEach(shard -> primaryNodesByShard.put(shard, id)));
     for (PlacementMap.Shard shard : config.getPlacementMap().shards().values()) {
-      if (shard.move() != null) {
+      if (shard.move() != null && shard.move().kind() == MoveKind.COPY) {
         recordTransfer(shard.move().incoming(), isRepairing(shard));
       }
     }
   }
 
-  /** Returns the next configurations of the shards that start or abandon a move. */
-  List<PlacementMap.Shard> chooseProposals() {
+  /**
+   * Returns the next configurations of the shards that start or abandon a move.
+   *
+   * @param isWaitingForSpare the shards that get no proposal
+   */
+  List<PlacementMap.Shard> chooseProposals(IntPredicate isWaitingForSpare) {
     MovePlanner planner = new MovePlanner(config, getHealth, this::isBusy);
     List<PlacementMap.Shard> proposals = new ArrayList<>();
     Set<Integer> abandoningShards = new HashSet<>();
@@ -64,7 +70,7 @@ final class MoveScheduler {
         .forEach((number, shard) -> {
           if (canAbandonMove(shard) && hasAvoidableRepairTarget(shard, planner)) {
             abandoningShards.add(number);
-            proposals.add(createAbandonment(shard));
+            proposals.add(shard.withoutLearner());
           }
         });
     List<MovePlanner.Move> repairsFirst =
@@ -76,7 +82,7 @@ final class MoveScheduler {
       if (canAbandonMove(shard)
           && (hasLeavingLearner(shard) || (canReplace && isRepair(move) && !isRepairing(shard)))) {
         if (abandoningShards.add(number)) {
-          proposals.add(createAbandonment(shard));
+          proposals.add(shard.withoutLearner());
         }
       } else if (canReplace && canStart(move)) {
         ReplicaSpec learner =
@@ -89,11 +95,16 @@ final class MoveScheduler {
         recordTransfer(learner, isRepair(move));
       }
     }
+    proposals.removeIf(shard -> isWaitingForSpare.test(shard.voters().getFirst().shard()));
     return proposals;
   }
 
+  /** A return counts only while its learner runs. */
   boolean hasMoves() {
-    return !movingShards.isEmpty();
+    return !movingShards.isEmpty()
+        || config.getPlacementMap().shards().values().stream()
+            .map(PlacementMap.Shard::move)
+            .anyMatch(move -> move != null && reports.containsKey(move.incoming().nodeId()));
   }
 
   /** Returns the node that reported the primary of the shard that {@code proposal} is for. */
@@ -109,6 +120,7 @@ final class MoveScheduler {
   private boolean isRepairing(PlacementMap.Shard shard) {
     ShardConfiguration.Move move = shard.move();
     return move != null
+        && move.kind() == MoveKind.COPY
         && shard.voters().stream()
             .anyMatch(voter ->
                 voter.id().equals(move.outgoingId())
@@ -138,11 +150,6 @@ final class MoveScheduler {
     return reports.containsKey(nodeId) && reports.get(nodeId).isBusy();
   }
 
-  private static PlacementMap.Shard createAbandonment(PlacementMap.Shard shard) {
-    return PlacementMap.Shard.create(
-        shard.recoveryEpoch(), shard.toConfiguration().withoutLearner());
-  }
-
   private boolean canAbandonMove(PlacementMap.Shard shard) {
     ShardConfiguration.Move move = shard.move();
     return move != null
@@ -160,6 +167,7 @@ final class MoveScheduler {
     String sourceId = primaryNodesByShard.get(shard);
     String targetId = move.target().id();
     return sourceId != null
+        && config.getShard(shard).move() == null
         && !movingShards.contains(shard)
         && hasCapacity(sourceId, isRepair(move) ? repairSendCounts : sendCounts)
         && hasCapacity(targetId, receiveCounts)

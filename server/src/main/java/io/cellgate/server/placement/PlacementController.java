@@ -10,12 +10,14 @@ import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -29,22 +31,35 @@ import org.slf4j.LoggerFactory;
 public final class PlacementController {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlacementController.class);
 
-  private final ClusterAdmin admin;
-  private final DowntimeTracker downtimes = new DowntimeTracker(System::nanoTime);
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration ACTIVE_INTERVAL = Duration.ofMillis(250);
 
-  public PlacementController(ClusterAdmin admin) {
+  /** Added for each process, so that rounds stay a small part of a large cluster's work. */
+  private static final Duration INTERVAL_PER_PROCESS = Duration.ofMillis(2);
+
+  private final ClusterAdmin admin;
+  private final LongSupplier nanoClock;
+  private final DowntimeTracker downtimes;
+
+  public PlacementController(ClusterAdmin admin, LongSupplier nanoClock) {
     this.admin = admin;
+    this.nanoClock = nanoClock;
+    this.downtimes = new DowntimeTracker(nanoClock);
   }
 
   /**
-   * Runs one round, and returns whether work is in progress.
+   * Runs one round, and returns the delay before the next.
    *
    * @param repairsNow whether the nodes that are down count as failed, however briefly
    */
-  public boolean runRound(boolean repairsNow) {
-    PlacementExchange.Round round = admin.getExchange().exchange(admin.getConfig().getProcessIds());
+  public Duration runRound(boolean repairsNow) {
+    long startNanoTime = nanoClock.getAsLong();
+    PlacementExchange exchange = admin.getExchange();
+    List<String> ids = admin.getConfig().getProcessIds();
+    PlacementExchange.Round round =
+        exchange.exchange(repairsNow ? ids : exchange.selectResponsive(ids));
     Map<String, PlacementReport> reports = round.reports();
-    recordDowntime(round, repairsNow);
+    recordDowntime(round, startNanoTime, repairsNow);
     downtimes.checkRetention(this::listExpiredNodeIds);
     if (round.isStoredByMajority()) {
       deleteRetiredReplicas(round);
@@ -53,21 +68,29 @@ public final class PlacementController {
     ClusterConfig config = admin.getConfig();
     MoveScheduler scheduler =
         new MoveScheduler(config, reports, id -> downtimes.getHealth(id, reports.get(id)));
-    List<PlacementMap.Shard> proposals = scheduler.chooseProposals();
+    SpareScheduler spares = new SpareScheduler(config, reports, downtimes);
+    List<PlacementMap.Shard> proposals = new ArrayList<>(spares.chooseProposals());
+    proposals.addAll(scheduler.chooseProposals(spares::isWaiting));
     admin.sendRequest(
         proposals.stream().map(scheduler::getPrimaryNodeId).distinct().toList(),
         new AdminRequest.StartMoves(proposals));
-    return scheduler.hasMoves() || !config.equals(round.sent());
+    boolean isActive = scheduler.hasMoves() || !proposals.isEmpty() || !config.equals(round.sent());
+    Duration delay =
+        spares.limitRoundDelay(
+            (isActive ? ACTIVE_INTERVAL : IDLE_INTERVAL)
+                .plus(INTERVAL_PER_PROCESS.multipliedBy(ids.size())));
+    return Collections.max(List.of(delay, ACTIVE_INTERVAL));
   }
 
-  private void recordDowntime(PlacementExchange.Round round, boolean repairsNow) {
+  private void recordDowntime(
+      PlacementExchange.Round round, long startNanoTime, boolean repairsNow) {
     for (ProcessConfig process : round.sent().getProcesses()) {
       String id = process.id();
       if (round.reports().containsKey(id)) {
         downtimes.recordUp(id);
         continue;
       }
-      downtimes.recordDown(id);
+      downtimes.recordDown(id, startNanoTime);
       if (process.isRouter()) {
         continue;
       }

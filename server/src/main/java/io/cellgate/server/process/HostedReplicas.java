@@ -242,7 +242,9 @@ final class HostedReplicas {
       newSpecs.forEach(this::discardPredecessorLog);
     }
     if (!newSpecs.isEmpty()) {
-      startReplicas(newSpecs, engines.openAll(newSpecs));
+      startReplicas(
+          newSpecs,
+          hasReconciled() ? engines.openInBackground(newSpecs) : engines.openAll(newSpecs));
     }
   }
 

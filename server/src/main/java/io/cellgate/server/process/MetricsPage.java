@@ -173,8 +173,12 @@ final class MetricsPage {
     addSample("cellgate_node_term", labels, node.replication().term());
     addSample("cellgate_node_committed_index", labels, node.replication().committedIndex());
     addSample("cellgate_node_applied_index", labels, node.appliedIndex());
-    addSample("cellgate_node_lag_seconds", labels, node.lagNanos() / NANOS_PER_SECOND);
-    addSample("cellgate_node_proof_age_seconds", labels, toSeconds(node.proofAgeNanos()));
+    boolean isSpare = node.role() == NodeStatus.Role.SPARE;
+    addSample("cellgate_node_spare", labels, isSpare ? 1 : 0);
+    if (!isSpare || node.readable()) {
+      addSample("cellgate_node_lag_seconds", labels, node.lagNanos() / NANOS_PER_SECOND);
+      addSample("cellgate_node_proof_age_seconds", labels, toSeconds(node.proofAgeNanos()));
+    }
     addSample("cellgate_node_history_bytes", labels, node.historyBytes());
     addSample("cellgate_node_waiting_reads", labels, node.waitingReadCount());
     addSample("cellgate_node_open_transactions", labels, node.openTransactionCount());

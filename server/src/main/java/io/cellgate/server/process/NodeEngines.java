@@ -41,6 +41,9 @@ final class NodeEngines implements AutoCloseable {
   /** Opening an engine mostly waits for syncs, and concurrent ones share a journal commit. */
   private static final int OPEN_THREAD_COUNT = 16;
 
+  /** A site loss adds dozens of spares at once, while the event loop needs the cores. */
+  private static final int BACKGROUND_OPEN_THREAD_COUNT = 2;
+
   private static final String CONFLICT_MARKER_NAME = "CONFLICT";
 
   private final Path stateDirectory;
@@ -84,11 +87,20 @@ final class NodeEngines implements AutoCloseable {
    * #affectsOneReplica}.
    */
   Map<ReplicaSpec, RuntimeException> openAll(List<ReplicaSpec> specs) {
+    return openAll(specs, OPEN_THREAD_COUNT);
+  }
+
+  /** Is {@link #openAll(List)} for a node that serves meanwhile. */
+  Map<ReplicaSpec, RuntimeException> openInBackground(List<ReplicaSpec> specs) {
+    return openAll(specs, BACKGROUND_OPEN_THREAD_COUNT);
+  }
+
+  private Map<ReplicaSpec, RuntimeException> openAll(List<ReplicaSpec> specs, int threadCount) {
     specs.forEach(
         spec -> quarantines.put(spec, new QuarantineDirectory(getDirectory(stateDirectory, spec))));
     long startNanoTime = System.nanoTime();
     Map<ReplicaSpec, RuntimeException> openErrors = new ConcurrentHashMap<>();
-    try (ExecutorService executor = Executors.newFixedThreadPool(OPEN_THREAD_COUNT)) {
+    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       specs.stream()
           .map(spec -> CompletableFuture.runAsync(() -> tryOpen(spec, openErrors), executor))
           .toList()

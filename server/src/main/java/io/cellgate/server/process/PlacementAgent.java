@@ -31,9 +31,6 @@ final class PlacementAgent implements AutoCloseable {
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration ACTIVE_INTERVAL = Duration.ofMillis(250);
 
-  /** Added for each process, so that rounds stay a small part of a large cluster's work. */
-  private static final Duration INTERVAL_PER_PROCESS = Duration.ofMillis(2);
-
   /** All nodes asking all others would take the square of their number in connections. */
   private static final int NODE_PULL_COUNT = 3;
 
@@ -123,14 +120,9 @@ final class PlacementAgent implements AutoCloseable {
 
   private void runController(ClusterAdmin admin) {
     LOGGER.info("This node now runs the placement controller");
-    PlacementController controller = new PlacementController(admin);
+    PlacementController controller = new PlacementController(admin, System::nanoTime);
     while (!isClosed && isController.getAsBoolean()) {
-      Duration interval =
-          controller.runRound(isRepairRequested.getAndSet(false)) ? ACTIVE_INTERVAL : IDLE_INTERVAL;
-      LockSupport.parkNanos(
-          interval
-              .plus(INTERVAL_PER_PROCESS.multipliedBy(admin.getConfig().getProcessIds().size()))
-              .toNanos());
+      LockSupport.parkNanos(controller.runRound(isRepairRequested.getAndSet(false)).toNanos());
     }
   }
 

@@ -12,7 +12,7 @@ const REFUSAL_CAUSES = {
   overloaded: "Its replicas were overloaded",
   no_primary: "A strong read found no primary",
 };
-const STATE_LETTERS = {primary: "P", replica: "", lagging: "L", recovering: "R", learner: "+", drained: "D", down: "×"};
+const STATE_LETTERS = {primary: "P", replica: "", lagging: "L", recovering: "R", learner: "+", spare: "S", drained: "D", down: "×"};
 
 let status = null;
 let nodesById = new Map();

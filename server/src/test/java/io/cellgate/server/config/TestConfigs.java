@@ -22,7 +22,7 @@ public final class TestConfigs {
     return createConfig(directory, shardCount, layout, 2, Map.of());
   }
 
-  static ClusterConfig createConfig(
+  public static ClusterConfig createConfig(
       Path directory,
       int shardCount,
       NodeLayout layout,

@@ -18,7 +18,7 @@ class DowntimeTrackerTest {
 
   private NodeHealth runRound(int minute) {
     nanoTime = MINUTES.toNanos(minute);
-    tracker.recordDown(NODE_ID);
+    tracker.recordDown(NODE_ID, nanoTime);
     tracker.checkTimeouts(NODE_ID, Duration.ofMinutes(30), active);
     tracker.checkRetention(() -> {
       statusRequestCount++;

@@ -265,7 +265,7 @@ class MovePlannerTest {
     }
     return new MoveScheduler(
             config, reports, id -> healthById.getOrDefault(id, NodeHealth.AVAILABLE))
-        .chooseProposals();
+        .chooseProposals(_ -> false);
   }
 
   private Stream<ReplicaSpec> chooseLearners() {

@@ -141,6 +141,11 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isVotingSpare() {
+    return log.isVotingSpare();
+  }
+
+  @Override
   public long getTerm() {
     return log.getTerm();
   }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,15 +47,31 @@ public final class SimulatedPlacement {
 
   /** Asks the shard's primary, if it has one, to replace {@code outgoing}. It may refuse. */
   public void proposeMove(HostedReplica outgoing, SimulatedNode target) {
+    propose(
+        outgoing.getShard(),
+        target,
+        (current, learner) -> current.withLearner(learner, outgoing.getSpec().id()));
+  }
+
+  /** Is {@link #proposeMove} for a spare, which the primary refuses if {@code replaced} answers. */
+  public void proposeSpare(HostedReplica replaced, SimulatedNode target) {
+    propose(
+        replaced.getShard(),
+        target,
+        (current, spare) -> current.withSpare(spare, replaced.getSpec().id()));
+  }
+
+  private void propose(
+      int shard,
+      SimulatedNode target,
+      BiFunction<ShardConfiguration, ReplicaSpec, ShardConfiguration> addLearner) {
     if (lastSerialNumber == 0) {
       scheduler.schedule(POLL_INTERVAL_NANOS, this::pollPrimaries);
     }
-    int shard = outgoing.getShard();
     ReplicaSpec learner =
         ReplicaSpec.createAdded(
             shard, ++lastSerialNumber, target.getMachine().getSite(), target.getMachine().getId());
-    ShardConfiguration next =
-        configurations.get(shard).withLearner(learner, outgoing.getSpec().id());
+    ShardConfiguration next = addLearner.apply(configurations.get(shard), learner);
     HostedReplica primary = cluster.findPrimary(shard);
     if (primary != null) {
       settledTime = scheduler.getTime() + SETTLING_NANOS;
@@ -97,7 +114,11 @@ public final class SimulatedPlacement {
         checkPlacement(committed);
         scheduler.trace("shard " + shard + " has " + committed);
         if (!committed.voters().equals(configurations.set(shard, committed).voters())) {
-          cluster.getCounters().getCounter("simulation_replica_moves_total").increment();
+          String counterName =
+              committed.findSpare() == null
+                  ? "simulation_replica_moves_total"
+                  : "simulation_spare_votes_total";
+          cluster.getCounters().getCounter(counterName).increment();
         }
         changed = true;
       }

@@ -55,13 +55,16 @@ public enum FaultKind {
   /** An engine reports a bad checksum, and its replica is rebuilt while the node's others serve. */
   CORRUPT_ENGINE,
   /** Replicas move to other nodes, which are sometimes new. The moves outlast the fault. */
-  REPLICA_MOVE;
+  REPLICA_MOVE,
+  /** Nodes fall silent, and spares vote in their place until they have caught up again. */
+  SPARE_VOTER;
 
   long getMinDurationNanos() {
     return SECONDS.toNanos(
         switch (this) {
           case REVERTED_MACHINE -> 2;
           case DEPOSED_PRIMARY -> 4;
+          case SPARE_VOTER -> 3;
           case LONG_IN_DOUBT -> 6;
           default -> 0;
         });

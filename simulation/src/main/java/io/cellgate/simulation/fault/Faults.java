@@ -20,6 +20,7 @@ import io.cellgate.transport.Service;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -87,6 +88,7 @@ final class Faults {
       case SYNC_FAILURE -> applyToEach(targets.drawNodes(), this::failSyncs);
       case CORRUPT_ENGINE -> applyToEach(targets.drawReplicas(), this::corruptEngine);
       case REPLICA_MOVE -> moveReplicas();
+      case SPARE_VOTER -> replaceBySpares();
     };
   }
 
@@ -319,17 +321,48 @@ final class Faults {
   }
 
   private Cancellable moveReplicas() {
+    addEmptyNode();
+    for (HostedReplica outgoing : traceTargets(targets.drawReplicas())) {
+      proposeToAnyNode(outgoing, cluster.getPlacement()::proposeMove);
+    }
+    return Cancellable.NONE;
+  }
+
+  private void addEmptyNode() {
     if (cluster.getNodes().stream().filter(node -> node.getReplicas().isEmpty()).count() < 2) {
       cluster.addNode(targets.drawElement(SimulatedCluster.SITES));
     }
-    for (HostedReplica outgoing : traceTargets(targets.drawReplicas())) {
-      List<SimulatedNode> candidates = new ArrayList<>(cluster.getNodes());
-      candidates.removeAll(cluster.getNodes(outgoing.getShard()));
-      if (!candidates.isEmpty()) {
-        cluster.getPlacement().proposeMove(outgoing, targets.drawElement(candidates));
-      }
+  }
+
+  private void proposeToAnyNode(
+      HostedReplica outgoing, BiConsumer<HostedReplica, SimulatedNode> proposal) {
+    List<SimulatedNode> candidates = new ArrayList<>(cluster.getNodes());
+    candidates.removeAll(cluster.getNodes(outgoing.getShard()));
+    if (!candidates.isEmpty()) {
+      proposal.accept(outgoing, targets.drawElement(candidates));
     }
-    return Cancellable.NONE;
+  }
+
+  /** The proposals repeat, as a controller's do. A primary refuses those that break its rules. */
+  private Cancellable replaceBySpares() {
+    addEmptyNode();
+    List<SimulatedNode> nodes = targets.drawNodes();
+    List<HostedReplica> replicas =
+        nodes.stream().flatMap(node -> node.getReplicas().stream()).toList();
+    List<Cancellable> repairs = new ArrayList<>();
+    repairs.add(
+        random.nextBoolean()
+            ? cluster.isolate(traceTargets(nodes))
+            : applyToEach(nodes, node -> stopMember(node, random.nextBoolean())));
+    for (long delayMillis = 600; delayMillis < 3000; delayMillis += 200) {
+      repairs.add(
+          scheduler.schedule(
+              MILLISECONDS.toNanos(delayMillis),
+              () ->
+                  replicas.forEach(
+                      replica -> proposeToAnyNode(replica, cluster.getPlacement()::proposeSpare))));
+    }
+    return () -> repairs.forEach(Cancellable::cancel);
   }
 
   private Cancellable transferPrimary(HostedReplica replica) {

@@ -82,11 +82,14 @@ final class LogInvariants {
     if (state.configuration() != null) {
       SimulatedPlacement.checkPlacement(state.configuration());
     }
-    if (replicas.stream()
+    List<String> holderSites =
+        replicas.stream()
             .filter(replica -> replica.syncedPositions.contains(entry.position()))
-            .count()
-        < 3) {
-      throw new InvariantViolation("Durability", entry + " is synced on fewer than three disks");
+            .map(replica -> replica.machine.getSite())
+            .toList();
+    if (holderSites.size() < 3 || holderSites.stream().distinct().count() < 2) {
+      throw new InvariantViolation(
+          "Durability", entry + " is synced on fewer than three disks, or in one site");
     }
   }
 

@@ -68,6 +68,14 @@ final class RandomFaultsTest {
     runSeeds(20, run -> run.enableLastingGaps().enableReverts(new LongAdder()).execute());
   }
 
+  @Test
+  void keepsInvariantsAndRecoversWithSpares() {
+    LongAdder faultCount = new LongAdder();
+    runSeeds(40, run -> run.enableSpares(faultCount).execute());
+    runSeeds(20, run -> run.enableLastingGaps().enableSpares(faultCount).execute());
+    assertThat(faultCount.sum()).as("faults while a spare without rows voted").isPositive();
+  }
+
   private static void runSeeds(int defaultSeedCount, Consumer<Run> action) {
     long firstSeed = Long.getLong("firstSeed", 0);
     List<AssertionError> failures =
@@ -103,8 +111,10 @@ final class RandomFaultsTest {
     private SimulatedController controller;
     private boolean proposing = true;
     private boolean movesReplicas;
+    private boolean isSparePending;
     private boolean restartsSurvivors;
     private PrimaryReverts reverts;
+    private LongAdder spareFaultCount;
     private Cancellable slowGaps = Cancellable.NONE;
 
     Run(long seed) {
@@ -129,6 +139,12 @@ final class RandomFaultsTest {
     Run enableMoves() {
       movesReplicas = true;
       return this;
+    }
+
+    /** Counts in {@code faultCount} the faults that come while a spare without rows votes. */
+    Run enableSpares(LongAdder faultCount) {
+      spareFaultCount = faultCount;
+      return enableMoves();
     }
 
     Run enableSurvivorRestarts() {
@@ -168,6 +184,11 @@ final class RandomFaultsTest {
                 : random.nextInt(shard.replicas.size());
         int kind = random.nextInt(faultKindCount);
         shard.scheduler.trace("fault on " + shard.getReplica(target).getId());
+        if (spareFaultCount != null
+            && shard.replicas.stream()
+                .anyMatch(replica -> replica.hasGap() && replica.log.isVotingSpare())) {
+          spareFaultCount.increment();
+        }
         faults.get(kind).accept(shard.getReplica(target));
         shard.scheduler.runFor(drawDuration() / 2);
       }
@@ -204,9 +225,35 @@ final class RandomFaultsTest {
       SimulatedReplica node = shard.getReplica(random.nextInt(shard.replicas.size()));
       if (random.nextInt(20) == 0) {
         primary.log.changeConfiguration(current.withPreference(voters));
+      } else if (node.spec == null && spareFaultCount != null) {
+        proposeSpare(current, voters.getFirst(), node);
       } else if (node.spec == null) {
         controller.startMove(primary, voters.getFirst(), node);
       }
+    }
+
+    /** Cuts off {@code replaced}, often for long enough that its spare votes during faults. */
+    private void proposeSpare(
+        ShardConfiguration current, ReplicaSpec replaced, SimulatedReplica node) {
+      if (current.move() != null || isSparePending) {
+        return;
+      }
+      isSparePending = true;
+      Cancellable partition =
+          shard.isolate(
+              shard.replicas.stream().filter(replica -> replaced.equals(replica.spec)).toList());
+      shard.scheduler.schedule(
+          MILLISECONDS.toNanos(600),
+          () -> {
+            isSparePending = false;
+            shard.forEachRunningPrimary(primary -> {
+              if (node.spec == null) {
+                controller.startSpare(primary, replaced, node);
+              }
+            });
+            long durationNanos = node.spec == null ? 0 : random.nextLong(SECONDS.toNanos(14));
+            shard.scheduler.schedule(durationNanos, partition::cancel);
+          });
     }
 
     private List<Consumer<SimulatedReplica>> listFaults() {

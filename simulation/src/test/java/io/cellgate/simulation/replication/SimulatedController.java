@@ -7,6 +7,7 @@ import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.simulation.cluster.SimulatedPlacement;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 
 /**
@@ -45,9 +46,21 @@ final class SimulatedController {
    * Returns the refusal, or null.
    */
   String startMove(SimulatedReplica primary, ReplicaSpec outgoing, SimulatedReplica node) {
+    return addLearner(primary, node, (current, added) -> current.withLearner(added, outgoing.id()));
+  }
+
+  /** Is {@link #startMove} for a spare. */
+  String startSpare(SimulatedReplica primary, ReplicaSpec replaced, SimulatedReplica node) {
+    return addLearner(primary, node, (current, added) -> current.withSpare(added, replaced.id()));
+  }
+
+  private String addLearner(
+      SimulatedReplica primary,
+      SimulatedReplica node,
+      BiFunction<ShardConfiguration, ReplicaSpec, ShardConfiguration> createNext) {
     ReplicaSpec learner =
         ReplicaSpec.createAdded(0, ++lastSerialNumber, node.machine.getSite(), node.getId());
-    ShardConfiguration next = primary.log.getConfiguration().withLearner(learner, outgoing.id());
+    ShardConfiguration next = createNext.apply(primary.log.getConfiguration(), learner);
     String refusal = primary.log.changeConfiguration(next);
     if (refusal == null) {
       addingVersions.put(node, next.version());

@@ -174,7 +174,7 @@ final class UndetectableFaultTest {
   @ExpectedToFail(
       value = "B2: a replica that has lost power may have an old disk, so it does not count",
       withExceptions = BrokenPromiseException.class)
-  void shardSurvivesARebootWhileASiteIsDown() {
+  void shardSurvivesARebootBeforeItsSpareVotes() {
     shard.getReplicas(0, 1, 2).forEach(SimulatedReplica::powerOff);
     shard.getReplica(2).start();
     requirePrimaryWithin30Seconds();
@@ -184,7 +184,7 @@ final class UndetectableFaultTest {
   @ExpectedToFail(
       value = "R222: a suspended replica may have been reverted, so it does not count",
       withExceptions = BrokenPromiseException.class)
-  void shardSurvivesASuspensionWhileASiteIsDown() {
+  void shardSurvivesASuspensionBeforeItsSpareVotes() {
     shard.getReplicas(3, 4).forEach(SimulatedReplica::powerOff);
     shard.runFor(3000);
     assertThat(shard.getPrimaryIndex()).as("the primary before the suspension").isNotNegative();
@@ -193,22 +193,6 @@ final class UndetectableFaultTest {
     suspension.cancel();
     shard.runFor(3000);
     assertThat(shard.getReplicas(0, 1)).allMatch(SimulatedReplica::isVerified);
-    requirePrimaryWithin30Seconds();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "R222: a rebooted peer's new clock cannot refute the alarm of its own witness",
-      withExceptions = BrokenPromiseException.class)
-  void shardSurvivesAWallClockStepBesideACleanRebootWhileASiteIsDown() {
-    shard.getReplicas(3, 4).forEach(SimulatedReplica::powerOff);
-    shard.runFor(35_000);
-    assertThat(shard.getPrimaryIndex()).as("the primary before the reboot").isNotNegative();
-    shard.getReplica(2).powerOff();
-    shard.getReplica(1).machine.stepWallClock(2_000_000_000L);
-    shard.runFor(3000);
-    shard.getReplica(2).start();
-    assertThat(shard.getReplica(0).isVerified()).isTrue();
     requirePrimaryWithin30Seconds();
   }
 

@@ -1,0 +1,44 @@
+package io.cellgate.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.replication.ShardConfiguration;
+
+/**
+ * Decides when a spare copies its shard. A short outage then costs no copy, while a long one, or a
+ * second fault, gives the shard another complete replica. See journal/spare-voter.md.
+ */
+final class SpareCopyPolicy {
+  /** After this long with fewer than four voters, or without a commit, the copy starts. */
+  private static final long DEGRADED_TIMEOUT_NANOS = SECONDS.toNanos(60);
+
+  private final LocalReplica replica;
+  private final long startTime;
+  private final long copyDelayNanos;
+  private long lastRedundantTime;
+  private long lastCommitIndex;
+  private boolean isCopyDue;
+
+  SpareCopyPolicy(LocalReplica replica, long copyDelayNanos) {
+    this.replica = replica;
+    this.copyDelayNanos = copyDelayNanos;
+    this.startTime = replica.host.nanoTime();
+    this.lastRedundantTime = startTime;
+  }
+
+  /** Returns whether this replica is a spare that needs no rows yet, or has been removed. */
+  boolean isCopyDeferred(long now) {
+    Membership membership = replica.getMembership();
+    if (!membership.isSpare(replica.index) && membership.findMemberIndex(replica.index) >= 0) {
+      return false;
+    }
+    if (replica.getCommitted().index() > lastCommitIndex
+        && replica.countReachedVoters() >= ShardConfiguration.VOTER_COUNT - 1) {
+      lastCommitIndex = replica.getCommitted().index();
+      lastRedundantTime = now;
+    }
+    isCopyDue |= now - lastRedundantTime >= DEGRADED_TIMEOUT_NANOS;
+    isCopyDue |= now - startTime >= copyDelayNanos;
+    return !isCopyDue;
+  }
+}
