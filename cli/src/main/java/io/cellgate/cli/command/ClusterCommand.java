@@ -15,6 +15,8 @@ import picocli.CommandLine.Command;
       MaintenanceCommands.Drain.class,
       MaintenanceCommands.Undrain.class,
       MaintenanceCommands.MovePrimary.class,
+      PrimarySiteCommands.SetPrimarySite.class,
+      PrimarySiteCommands.ClearPrimarySite.class,
       MaintenanceCommands.InDoubt.class,
       AddCommands.AddNode.class,
       RemoveCommands.RemoveNode.class,

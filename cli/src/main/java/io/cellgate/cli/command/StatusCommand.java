@@ -68,6 +68,12 @@ final class StatusCommand extends ClusterSubcommand {
     output.printf(
         "%n%d of %d shards have a primary that can serve. %d of %d nodes are down.%n",
         status.countServingShards(), status.countShards(), downCount, status.nodes().size());
+    if (!status.primarySite().isEmpty()) {
+      output.printf(
+          "The primary site is %s, and has %d of the primaries.%n",
+          status.primarySite(),
+          status.countShards() - status.listShardsLedOutside(status.primarySite()).size());
+    }
     printRemainingDowntimes(status, output);
     printPendingUpgrade(status, output);
     printPartialTransactions(status, output);

@@ -112,6 +112,12 @@ final class TopologyCommand {
         description = "Accept 'cellgate fault'. Only for test clusters.")
     private boolean allowFaults;
 
+    @Option(
+        names = "--primary-site",
+        paramLabel = "SITE",
+        description = "The site that keeps every primary while it is healthy (default: none).")
+    private String primarySite = "";
+
     private final Map<String, Integer> portCountsByHost = new HashMap<>();
 
     @Override
@@ -132,12 +138,13 @@ final class TopologyCommand {
                 .formatted(routerHostsBySite.keySet(), hostsBySite.keySet()));
       }
       Placement placement =
-          new PlacementPlanner(hostsBySite, shardCount, layout)
+          new PlacementPlanner(hostsBySite, shardCount, layout, primarySite)
               .createPlacement(routerHostsBySite, this);
       ClusterSettings settings =
           ClusterSettings.create(
               dataDirectory, !noTls, allowFaults, Duration.ZERO, CacheSize.AUTOMATIC);
-      ClusterConfig config = new ClusterConfig(file, settings, placement);
+      ClusterConfig config =
+          new ClusterConfig(file, settings, placement).withPrimarySite(primarySite);
       for (Path path : List.of(config.getFile(), config.getSecrets().directory())) {
         if (Files.exists(path)) {
           throw new CommandException(

@@ -71,6 +71,13 @@ final class UpCommand implements Runnable {
           "How long a node is down before its replicas are rebuilt elsewhere; six times this for shards that lack no other (default: 30m).")
   private @Nullable Duration replaceAfter;
 
+  @Option(
+      names = "--primary-site",
+      paramLabel = "SITE",
+      description =
+          "The site that keeps every primary while it is healthy: a, b or c (default: none).")
+  private @Nullable String primarySite;
+
   @Override
   public void run() {
     if (shardCount != null) {
@@ -90,7 +97,7 @@ final class UpCommand implements Runnable {
         LocalCluster.up(
             dataDirectory,
             new LocalCluster.Options(
-                shardCount, layout, port, linkRoundTrip, givenPassword, replaceAfter));
+                shardCount, layout, port, linkRoundTrip, givenPassword, replaceAfter, primarySite));
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "The cluster is serving: %d shards, %d processes, %s between sites.%n%n",

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.replication.ShardConfiguration.MoveKind;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.PlacementExchange;
 import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.admin.Polling;
@@ -26,6 +28,7 @@ import io.cellgate.server.placement.NodeHealth;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +41,8 @@ import java.util.stream.IntStream;
 
 /** Adds and removes the processes of a running cluster, and follows the moves. Calls block. */
 public final class ClusterResizer {
+  public static final Duration PRIMARY_SITE_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final long MIN_PRINT_INTERVAL_NANOS = SECONDS.toNanos(2);
 
@@ -111,6 +116,36 @@ public final class ClusterResizer {
     }
   }
 
+  /** Makes {@code site} the primary site, or none if it is empty. The controller does the rest. */
+  public void setPrimarySite(String site) {
+    DataDirectory.requireConfigUser(admin.getConfig());
+    try (ResizeLock lock = new ResizeLock(admin)) {
+      ClusterConfig config = lock.lockAndLoadConfig();
+      PlacementMap updates =
+          config.withPrimarySite(site).getPlacementMap().subtract(config.getPlacementMap());
+      if (!updates.equals(PlacementMap.EMPTY)
+          && admin.getProcessStatuses(config.getProcessIds()).values().stream()
+              .noneMatch(status -> status.versions().active() >= ClusterVersion.VERSION_9)) {
+        throw new CommandException(
+            "a primary site needs cluster version 9; run 'cluster finalize-upgrade' first");
+      }
+      announce(updates, lock);
+    }
+  }
+
+  /** Returns the shards whose primary is outside the primary site after {@code timeout}. */
+  public List<Integer> waitForPrimaries(Duration timeout) {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      ClusterStatus status = admin.getStatus();
+      List<Integer> shards = status.listShardsLedOutside(status.primarySite());
+      if (shards.isEmpty() || System.nanoTime() - deadline >= 0) {
+        return shards;
+      }
+      Polling.sleepFor(POLL_INTERVAL);
+    }
+  }
+
   private static void checkRemoval(ClusterConfig next) {
     for (String site : next.getTopology().getSites()) {
       if (next.getTopology().getTrackers(site).isEmpty()) {
@@ -121,7 +156,7 @@ public final class ClusterResizer {
         .filter(node -> next.getState(node.id()) == PlacementMap.State.LEAVING)
         .map(ProcessConfig::site)
         .distinct()
-        .forEach(site -> requireNodesForInitialReplicas(next, site));
+        .forEach(site -> requireNodesForVoters(next, site));
     MovePlanner planner = new MovePlanner(next, _ -> NodeHealth.AVAILABLE);
     planner.planMoves();
     List<String> stuckIds = planner.listStuckNodeIds();
@@ -134,17 +169,14 @@ public final class ClusterResizer {
   }
 
   /** A repair can have moved replicas out of {@code site}, which must be able to take them back. */
-  private static void requireNodesForInitialReplicas(ClusterConfig next, String site) {
+  private static void requireNodesForVoters(ClusterConfig next, String site) {
     long nodeCount =
         next.getNodes().stream()
             .filter(node ->
                 node.site().equals(site) && next.getState(node.id()) == PlacementMap.State.ACTIVE)
             .count();
     for (int shard = 0; shard < next.getTopology().getShardCount(); shard++) {
-      if (next.getTopology().getInitialReplicas(shard).stream()
-              .filter(replica -> replica.site().equals(site))
-              .count()
-          > nodeCount) {
+      if (Collections.frequency(next.getVoterSites(shard).sites(), site) > nodeCount) {
         throw new CommandException(
             "the other nodes of site '%s' cannot take the replicas of shard %d, since a site needs two nodes; add a node first"
                 .formatted(site, shard));
@@ -188,8 +220,8 @@ public final class ClusterResizer {
         config.getProcessIds().stream()
             .filter(id -> config.getState(id) == PlacementMap.State.LEAVING)
             .toList();
-    int waitingCount =
-        new MovePlanner(config, id -> NodeHealth.fromReport(reports.get(id))).planMoves().size();
+    MovePlanner planner = new MovePlanner(config, id -> NodeHealth.fromReport(reports.get(id)));
+    int waitingCount = planner.planMoves().size();
     int undeletedCount =
         reports.values().stream().mapToInt(report -> report.retiredReplicas().size()).sum();
     // A node that is down gets its share only once it runs.
@@ -234,7 +266,9 @@ public final class ClusterResizer {
         undeletedCount,
         leavingIds,
         obstacles,
-        isCurrent && runningCount + waitingCount + undeletedCount + leavingIds.size() == 0);
+        isCurrent
+            && planner.planPreferences().isEmpty()
+            && runningCount + waitingCount + undeletedCount + leavingIds.size() == 0);
   }
 
   /**

@@ -24,7 +24,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates or restarts a three-site cluster on loopback. */
@@ -48,21 +50,25 @@ public final class LocalCluster {
       @Nullable Integer port,
       @Nullable Duration linkRoundTrip,
       @Nullable String password,
-      @Nullable Duration replaceAfter) {
-    public static final Options DEFAULT = new Options(null, null, null, null, null, null);
+      @Nullable Duration replaceAfter,
+      @Nullable String primarySite) {
+    public static final Options DEFAULT = new Options(null, null, null, null, null, null, null);
 
     private static final int FREE_PORT = 0;
 
     public Options withShardCount(int newShardCount) {
-      return new Options(newShardCount, layout, port, linkRoundTrip, password, replaceAfter);
+      return new Options(
+          newShardCount, layout, port, linkRoundTrip, password, replaceAfter, primarySite);
     }
 
     public Options withLayout(NodeLayout newLayout) {
-      return new Options(shardCount, newLayout, port, linkRoundTrip, password, replaceAfter);
+      return new Options(
+          shardCount, newLayout, port, linkRoundTrip, password, replaceAfter, primarySite);
     }
 
     public Options withPort(int newPort) {
-      return new Options(shardCount, layout, newPort, linkRoundTrip, password, replaceAfter);
+      return new Options(
+          shardCount, layout, newPort, linkRoundTrip, password, replaceAfter, primarySite);
     }
 
     /** Uses ports that this JVM reserves. The cluster's processes stop when this JVM exits. */
@@ -71,15 +77,23 @@ public final class LocalCluster {
     }
 
     public Options withLinkRoundTrip(Duration newRoundTrip) {
-      return new Options(shardCount, layout, port, newRoundTrip, password, replaceAfter);
+      return new Options(
+          shardCount, layout, port, newRoundTrip, password, replaceAfter, primarySite);
     }
 
     public Options withPassword(String newPassword) {
-      return new Options(shardCount, layout, port, linkRoundTrip, newPassword, replaceAfter);
+      return new Options(
+          shardCount, layout, port, linkRoundTrip, newPassword, replaceAfter, primarySite);
     }
 
     public Options withReplaceAfter(Duration newReplaceAfter) {
-      return new Options(shardCount, layout, port, linkRoundTrip, password, newReplaceAfter);
+      return new Options(
+          shardCount, layout, port, linkRoundTrip, password, newReplaceAfter, primarySite);
+    }
+
+    public Options withPrimarySite(String newPrimarySite) {
+      return new Options(
+          shardCount, layout, port, linkRoundTrip, password, replaceAfter, newPrimarySite);
     }
 
     private boolean usesFreePort() {
@@ -97,7 +111,10 @@ public final class LocalCluster {
     boolean directoryExisted = Files.exists(dataDirectory);
     Path file = dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME);
     if (Files.exists(file)) {
-      return restartCluster(reconfigureCluster(PlacementFile.readWithTopology(file), options));
+      ClusterConfig stored = PlacementFile.readWithTopology(file);
+      // An unknown site ends the command before it starts a process.
+      stored.withPrimarySite(Objects.requireNonNullElse(options.primarySite(), ""));
+      return applyPrimarySite(restartCluster(reconfigureCluster(stored, options)), options);
     }
     ClusterConfig config = planCluster(dataDirectory, options, false);
     CreationRollback rollback = new CreationRollback(config, directoryExisted);
@@ -115,7 +132,20 @@ public final class LocalCluster {
       waitUntilServing(config);
       rollback.cancel();
     }
-    return config;
+    return applyPrimarySite(config, options);
+  }
+
+  private static ClusterConfig applyPrimarySite(ClusterConfig config, Options options) {
+    String site = options.primarySite();
+    if (site == null || site.isEmpty()) {
+      return config;
+    }
+    try (ClusterAdmin admin = new ClusterAdmin(config)) {
+      ClusterResizer resizer = new ClusterResizer(admin);
+      resizer.setPrimarySite(site);
+      resizer.waitForPrimaries(ClusterResizer.PRIMARY_SITE_TIMEOUT);
+      return admin.getConfig();
+    }
   }
 
   private static ClusterConfig restartCluster(ClusterConfig config) {
@@ -144,11 +174,13 @@ public final class LocalCluster {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     int nodesPerSite =
         LocalSizing.computeNodesPerSite(shardCount, Runtime.getRuntime().availableProcessors());
+    String primarySite = Objects.requireNonNullElse(options.primarySite(), "");
     PlacementPlanner planner =
         new PlacementPlanner(
             HOSTS_BY_SITE,
             shardCount,
-            Objects.requireNonNullElse(options.layout(), NodeLayout.createPerSite(nodesPerSite)));
+            Objects.requireNonNullElse(options.layout(), NodeLayout.createPerSite(nodesPerSite)),
+            primarySite);
     long nodeCount = planner.getNodeIds().size();
     if (nodeCount * MIN_PROCESS_BYTES > memoryBytes) {
       throw new CommandException(
@@ -172,10 +204,11 @@ public final class LocalCluster {
             Math.clamp(
                 (memoryBytes >> 20) / 8 / nodeCount, 4, placement.computeLocalCacheMebibytes()));
     return new ClusterConfig(
-        dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME),
-        settings.withReplaceAfter(
-            Objects.requireNonNullElse(options.replaceAfter(), settings.replaceAfter())),
-        placement);
+            dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME),
+            settings.withReplaceAfter(
+                Objects.requireNonNullElse(options.replaceAfter(), settings.replaceAfter())),
+            placement)
+        .withPrimarySite(primarySite);
   }
 
   /** Applies the options that differ, and moves internal ports that something else has taken. */
@@ -245,13 +278,15 @@ public final class LocalCluster {
               .formatted(config.getDataRoot(), shardCount, options.shardCount()));
     }
     NodeLayout layout = options.layout();
+    Set<String> nodeIds =
+        config.getInitialPlacement().getNodes().stream()
+            .map(ProcessConfig::id)
+            .collect(Collectors.toSet());
+    // The primary site at the creation can differ from the present one.
     if (layout != null
-        && !new PlacementPlanner(HOSTS_BY_SITE, shardCount, layout)
-            .getNodeIds()
-            .equals(
-                config.getInitialPlacement().getNodes().stream()
-                    .map(ProcessConfig::id)
-                    .collect(Collectors.toSet()))) {
+        && Stream.concat(Stream.of(""), HOSTS_BY_SITE.keySet().stream())
+            .map(site -> new PlacementPlanner(HOSTS_BY_SITE, shardCount, layout, site).getNodeIds())
+            .noneMatch(nodeIds::equals)) {
       throw new CommandException(
           "the cluster in %s has another layout, with %d replicas on %d nodes; omit --nodes-per-site and --replicas-per-node to restart it"
               .formatted(

@@ -61,7 +61,7 @@ class RecoveryMonitorTest {
                     logs.get(index),
                     null))
             .toList();
-    return new ClusterStatus("", List.of(), List.of(), replicas);
+    return new ClusterStatus("", List.of(), List.of(), replicas, "");
   }
 
   private static ReplicationStatus createLog(long lastTerm, boolean isVerified) {

@@ -57,7 +57,8 @@ class RecoveryPlanTest {
             "",
             List.of(),
             List.of(),
-            List.of(older, TestReplicas.createReplica("b-0", Role.RECOVERING, log, copy)));
+            List.of(older, TestReplicas.createReplica("b-0", Role.RECOVERING, log, copy)),
+            "");
 
     assertThat(RecoveryMonitor.hasElectedPrimary(status, 0)).isEqualTo(primaryIndex == 0);
   }
@@ -124,7 +125,8 @@ class RecoveryPlanTest {
                 older,
                 empty,
                 createReplica("current", 3, 900, true, Map.of()),
-                createReplica("newer", 3, 901, true, Map.of())));
+                createReplica("newer", 3, 901, true, Map.of())),
+            "");
     List<PlacementReport.History> retired =
         LongStream.of(2, 4)
             .mapToObj(term ->
@@ -158,7 +160,7 @@ class RecoveryPlanTest {
     List<Replica> running =
         Arrays.stream(runningIds).map(id -> createReplica(id, 1, 1, true, Map.of())).toList();
     return RecoveryPlan.fromStatus(
-        configuration, new ClusterStatus("", List.of(), List.of(), running));
+        configuration, new ClusterStatus("", List.of(), List.of(), running, ""));
   }
 
   @Test

@@ -20,9 +20,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replicas by shard, and each shard's in order of preference as primary; an incoming one is
  *     last
+ * @param primarySite empty if the cluster has none
  */
 public record ClusterStatus(
-    String clusterId, List<Router> routers, List<Node> nodes, List<Replica> replicas) {
+    String clusterId,
+    List<Router> routers,
+    List<Node> nodes,
+    List<Replica> replicas,
+    String primarySite) {
   public enum Role {
     PRIMARY,
     REPLICA,
@@ -175,6 +180,17 @@ public record ClusterStatus(
           return primary != null && primary.problem().isEmpty();
         })
         .count();
+  }
+
+  /** Returns the shards whose primary is not in {@code site}. */
+  public List<Integer> listShardsLedOutside(String site) {
+    return IntStream.range(0, countShards())
+        .filter(shard -> {
+          Replica primary = findPrimary(shard);
+          return primary == null || !primary.site().equals(site);
+        })
+        .boxed()
+        .toList();
   }
 
   /** Returns the shards with no primary, and the running processes that cannot serve. */

@@ -59,7 +59,7 @@ public final class StatusAssembler {
     }
     List<ClusterStatus.Replica> replicas =
         specs.stream().map(spec -> assembleReplica(spec, highestPositions[spec.shard()])).toList();
-    ClusterStatus replicasOnly = new ClusterStatus("", List.of(), List.of(), replicas);
+    ClusterStatus replicasOnly = new ClusterStatus("", List.of(), List.of(), replicas, "");
     Map<String, List<ClusterStatus.Replica>> replicasByNode =
         replicas.stream().collect(Collectors.groupingBy(ClusterStatus.Replica::node));
     return new ClusterStatus(
@@ -72,7 +72,8 @@ public final class StatusAssembler {
                     replicasByNode.getOrDefault(node.id(), List.of()),
                     StopCheck.create(List.of(node.id()), config, replicasOnly)))
             .toList(),
-        replicas);
+        replicas,
+        config.getPrimarySite());
   }
 
   private ClusterStatus.Router assembleRouter(ProcessConfig router) {

@@ -169,6 +169,9 @@ public final class ClusterConfig {
     PlacementRules.validateIdsAndAddresses(getProcesses());
     PlacementRules.requireSiteCount(
         getProcesses().stream().map(ProcessConfig::site).distinct().sorted().toList());
+    if (!getPrimarySite().isEmpty()) {
+      PlacementRules.requireSite(getPrimarySite(), topology.getSites());
+    }
     for (ReplicaSpec replica : initialPlacement.replicas()) {
       if (knownProcessesById.containsKey(replica.id()) && !replica.id().equals(replica.nodeId())) {
         throw new CommandException("id '" + replica.id() + "' is reserved or used twice");
@@ -214,6 +217,24 @@ public final class ClusterConfig {
     return changed != null
         ? changed
         : new PlacementMap.Shard(0, 0, initialTopology.getReplicas(shard), null);
+  }
+
+  /** Returns the site that keeps every primary while it is healthy, or an empty string. */
+  public String getPrimarySite() {
+    PlacementMap.PrimarySite choice = placementMap.primarySite();
+    return choice == null ? "" : choice.site();
+  }
+
+  /** Returns this configuration with the primary site {@code site}, or none if that is empty. */
+  public ClusterConfig withPrimarySite(String site) {
+    return site.equals(getPrimarySite())
+        ? this
+        : withPlacementMap(placementMap.createPrimarySiteUpdate(site)).validate();
+  }
+
+  /** Returns the sites in which the voters of {@code shard} belong. */
+  public VoterSites getVoterSites(int shard) {
+    return VoterSites.create(initialTopology.getReplicas(shard), getPrimarySite());
   }
 
   /** Returns whether the removal of {@code replica} from its shard has committed. */
@@ -333,13 +354,7 @@ public final class ClusterConfig {
   }
 
   public List<String> getProcessIds(String site) {
-    if (!topology.getSites().contains(site)) {
-      throw new CommandException(
-          "site '"
-              + site
-              + "' does not exist; the sites are "
-              + String.join(", ", topology.getSites()));
-    }
+    PlacementRules.requireSite(site, topology.getSites());
     return getProcesses().stream()
         .filter(process -> process.site().equals(site))
         .map(ProcessConfig::id)
@@ -376,7 +391,7 @@ public final class ClusterConfig {
             new Placement(
                 initialPlacement.processes().stream().map(replace).toList(),
                 initialPlacement.replicas()),
-            new PlacementMap(changes, placementMap.shards()))
+            new PlacementMap(changes, placementMap.shards(), placementMap.primarySite()))
         .validate();
   }
 

@@ -7,9 +7,11 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.ShardConfiguration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -22,8 +24,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param processes by id, those that were added or are removed. An id is never used again
  * @param shards by shard, the newest configuration that a primary has reported as committed
+ * @param primarySite null until one has been set
  */
-public record PlacementMap(Map<String, Change> processes, Map<Integer, Shard> shards) {
+public record PlacementMap(
+    Map<String, Change> processes, Map<Integer, Shard> shards, @Nullable PrimarySite primarySite) {
   public static final PlacementMap EMPTY = new PlacementMap(Map.of(), Map.of());
 
   /** The life of a process, in order. */
@@ -37,6 +41,18 @@ public record PlacementMap(Map<String, Change> processes, Map<Integer, Shard> sh
     public String toString() {
       return name().toLowerCase(Locale.ROOT);
     }
+  }
+
+  /**
+   * The site that keeps every primary while it is healthy. Only cluster version 9 has one.
+   *
+   * @param version 1 for the first choice, and one more with each change
+   * @param site empty after it was cleared
+   */
+  public record PrimarySite(int version, String site) {
+    private static final Comparator<@Nullable PrimarySite> ORDER =
+        Comparator.nullsFirst(
+            Comparator.comparingInt(PrimarySite::version).thenComparing(PrimarySite::site));
   }
 
   public record Change(ProcessConfig process, State state) {
@@ -113,6 +129,16 @@ public record PlacementMap(Map<String, Change> processes, Map<Integer, Shard> sh
     shards = Collections.unmodifiableMap(new TreeMap<>(shards));
   }
 
+  public PlacementMap(Map<String, Change> processes, Map<Integer, Shard> shards) {
+    this(processes, shards, null);
+  }
+
+  /** Returns the update that makes {@code site} the primary site, or none if it is empty. */
+  public PlacementMap createPrimarySiteUpdate(String site) {
+    int version = primarySite == null ? 1 : primarySite.version() + 1;
+    return new PlacementMap(Map.of(), Map.of(), new PrimarySite(version, site));
+  }
+
   /** Returns the map that only gives {@code state} to {@code processes}. */
   public static PlacementMap create(Collection<ProcessConfig> processes, State state) {
     return new PlacementMap(
@@ -126,7 +152,9 @@ public record PlacementMap(Map<String, Change> processes, Map<Integer, Shard> sh
     other.processes.forEach((id, change) -> newProcesses.merge(id, change, Change::merge));
     Map<Integer, Shard> newShards = new TreeMap<>(shards);
     other.shards.forEach((number, shard) -> newShards.merge(number, shard, Shard::merge));
-    return new PlacementMap(newProcesses, newShards);
+    boolean isOtherNewer = PrimarySite.ORDER.compare(other.primarySite, primarySite) > 0;
+    return new PlacementMap(
+        newProcesses, newShards, isOtherNewer ? other.primarySite : primarySite);
   }
 
   /** Returns the entries that would advance {@code base}. */
@@ -136,7 +164,8 @@ public record PlacementMap(Map<String, Change> processes, Map<Integer, Shard> sh
     newProcesses.entrySet().removeAll(base.processes.entrySet());
     Map<Integer, Shard> newShards = new TreeMap<>(merged.shards);
     newShards.entrySet().removeAll(base.shards.entrySet());
-    return new PlacementMap(newProcesses, newShards);
+    boolean isSameSite = Objects.equals(merged.primarySite, base.primarySite);
+    return new PlacementMap(newProcesses, newShards, isSameSite ? null : merged.primarySite);
   }
 
   /** Returns a value that two maps share if neither advances the other. */
@@ -148,6 +177,9 @@ public record PlacementMap(Map<String, Change> processes, Map<Integer, Shard> sh
                 .getBytes(UTF_8)));
     shards.forEach((number, shard) ->
         checksum.update((number + " " + shard.computeSerialNumber() + "\n").getBytes(UTF_8)));
+    if (primarySite != null) {
+      checksum.update((primarySite.version() + " " + primarySite.site()).getBytes(UTF_8));
+    }
     return checksum.getValue();
   }
 }

@@ -29,18 +29,29 @@ public final class PlacementPlanner {
   private final int shardCount;
   private final NodeLayout layout;
 
+  /** The sites that take turns in having only one replica of a shard. */
+  private final List<String> singleReplicaSites;
+
   /** The host of each node, in the order in which ports are assigned. */
   private final Map<String, String> hostsByNode = new LinkedHashMap<>();
 
   private final List<ReplicaSpec> replicas;
 
+  /** {@code primarySite} gets two replicas of each shard, unless it is empty. */
   public PlacementPlanner(
-      Map<String, List<String>> hostsBySite, int shardCount, NodeLayout layout) {
+      Map<String, List<String>> hostsBySite,
+      int shardCount,
+      NodeLayout layout,
+      String primarySite) {
     this.hostsBySite = hostsBySite;
     this.sites = hostsBySite.keySet().stream().sorted().toList();
     this.shardCount = shardCount;
     this.layout = layout;
     PlacementRules.requireSiteCount(sites);
+    if (!primarySite.isEmpty()) {
+      PlacementRules.requireSite(primarySite, sites);
+    }
+    this.singleReplicaSites = sites.stream().filter(site -> !site.equals(primarySite)).toList();
     this.replicas =
         layout.equals(NodeLayout.NODE_PER_REPLICA) ? placeOnOwnNodes() : placeOnSharedNodes();
   }
@@ -126,7 +137,7 @@ public final class PlacementPlanner {
     for (int shard = 0; shard < shardCount; shard++) {
       for (String site : sites) {
         int replicaCount =
-            site.equals(sites.get((shard + 2) % Placement.SITE_COUNT))
+            site.equals(singleReplicaSites.get((shard + 2) % singleReplicaSites.size()))
                 ? 1
                 : Placement.MAX_REPLICAS_PER_SITE;
         for (int replicaIndex = 0; replicaIndex < replicaCount; replicaIndex++) {

@@ -55,6 +55,13 @@ final class PlacementRules {
     }
   }
 
+  static void requireSite(String site, List<String> sites) {
+    if (!sites.contains(site)) {
+      throw new CommandException(
+          "site '" + site + "' does not exist; the sites are " + String.join(", ", sites));
+    }
+  }
+
   static void requireSiteCount(List<String> sites) {
     if (sites.size() != Placement.SITE_COUNT) {
       throw new CommandException(

@@ -104,6 +104,12 @@ public final class TopologyFile {
     if (!generation.equals(ClusterGeneration.INITIAL)) {
       fields.put("cluster_generation", generation.toString());
     }
+    PlacementMap.PrimarySite primarySite = config.getPlacementMap().primarySite();
+    if (primarySite != null) {
+      fields
+          .put("primary_site", primarySite.site())
+          .put("primary_site_version", primarySite.version());
+    }
     StringBuilder text = new StringBuilder("{\n");
     fields
         .properties()
@@ -239,9 +245,19 @@ public final class TopologyFile {
         throw new CommandException("changes has the id '" + change.process().id() + "' twice");
       }
     }
+    PlacementMap map = new PlacementMap(changes, Map.of(), readPrimarySite(fields));
     fields.rejectUnknownFields();
-    return new ClusterConfig(file, settings, placement, new PlacementMap(changes, Map.of()))
-        .validate();
+    return new ClusterConfig(file, settings, placement, map).validate();
+  }
+
+  private static PlacementMap.@Nullable PrimarySite readPrimarySite(FieldReader fields) {
+    String site = fields.readValue("primary_site", "", Function.identity());
+    int version = fields.readInteger("primary_site_version", 0, 0, Integer.MAX_VALUE);
+    if (version == 0 && !site.isEmpty()) {
+      throw new CommandException(
+          "primary_site has no primary_site_version; remove it, and run 'cluster set-primary-site'");
+    }
+    return version == 0 ? null : new PlacementMap.PrimarySite(version, site);
   }
 
   private static PlacementMap.Change readChange(FieldReader fields) {

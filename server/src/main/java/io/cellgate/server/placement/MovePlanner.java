@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the moves from the present placement to the desired one: no replica on a leaving or failed
- * node, each shard with its initial number of voters in each site, and the nodes of a site evenly
- * loaded. It moves as few replicas as it can. Each instance plans once.
+ * node, each shard with the voters that belong in each site, and the nodes of a site evenly loaded.
+ * It moves as few replicas as it can. Each instance plans once.
  */
 public final class MovePlanner {
   /** The primary, its successor, and the replicas that serve reads. */
@@ -73,11 +73,11 @@ public final class MovePlanner {
     config.getTopology().getSites().forEach(this::addSite);
     for (int shard = 0; shard < config.getTopology().getShardCount(); shard++) {
       ShardConfiguration configuration = config.getShard(shard).toConfiguration();
-      shards.add(
-          new ArrayList<>(
-              configuration.hasMove(MoveKind.RETURN)
-                  ? configuration.voters()
-                  : configuration.getTargetVoters()));
+      List<ReplicaSpec> voters =
+          configuration.hasMove(MoveKind.RETURN)
+              ? configuration.voters()
+              : configuration.getTargetVoters();
+      shards.add(new ArrayList<>(config.getVoterSites(shard).arrangeVoters(voters)));
       Stream.of(configuration.findSpare(), configuration.findReplaced())
           .filter(Objects::nonNull)
           .forEach(replica -> spareSites.add(replica.site()));
@@ -160,6 +160,21 @@ public final class MovePlanner {
                 && canReplace(voters, outgoing, node));
   }
 
+  /** Returns the shards without a move whose voters need another order, in that order. */
+  public List<PlacementMap.Shard> planPreferences() {
+    List<PlacementMap.Shard> proposals = new ArrayList<>();
+    for (int number = 0; number < shards.size(); number++) {
+      PlacementMap.Shard shard = config.getShard(number);
+      List<ReplicaSpec> arranged = config.getVoterSites(number).arrangeVoters(shard.voters());
+      if (shard.move() == null && !arranged.equals(shard.voters())) {
+        proposals.add(
+            PlacementMap.Shard.create(
+                shard.recoveryEpoch(), shard.toConfiguration().withPreference(arranged)));
+      }
+    }
+    return proposals;
+  }
+
   /** Returns the nodes that the plan leaves with replicas, although they are leaving. */
   public List<String> listStuckNodeIds() {
     return config.getNodes().stream()
@@ -208,12 +223,11 @@ public final class MovePlanner {
     }
   }
 
-  /** A move keeps the index of the voter, so the initial voter at that index names its site. */
+  /** A move keeps the index of the voter, and each index has its site. */
   private void restoreSites(List<ReplicaSpec> voters) {
-    List<ReplicaSpec> initialVoters =
-        config.getTopology().getInitialReplicas(voters.getFirst().shard());
+    List<String> sites = config.getVoterSites(voters.getFirst().shard()).sites();
     for (int index = 0; index < voters.size(); index++) {
-      String site = initialVoters.get(index).site();
+      String site = sites.get(index);
       if (!voters.get(index).site().equals(site)) {
         tryMove(voters.get(index), site);
       }

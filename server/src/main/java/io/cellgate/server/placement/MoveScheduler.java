@@ -56,13 +56,21 @@ final class MoveScheduler {
   }
 
   /**
-   * Returns the next configurations of the shards that start or abandon a move.
+   * Returns the next configurations of the shards that reorder their voters, or start or abandon a
+   * move.
    *
    * @param isWaitingForSpare the shards that get no proposal
    */
   List<PlacementMap.Shard> chooseProposals(IntPredicate isWaitingForSpare) {
     MovePlanner planner = new MovePlanner(config, getHealth, this::isBusy);
     List<PlacementMap.Shard> proposals = new ArrayList<>();
+    for (PlacementMap.Shard reordered : planner.planPreferences()) {
+      int number = reordered.voters().getFirst().shard();
+      if (primaryNodesByShard.containsKey(number)) {
+        proposals.add(reordered);
+        movingShards.add(number);
+      }
+    }
     Set<Integer> abandoningShards = new HashSet<>();
     config
         .getPlacementMap()

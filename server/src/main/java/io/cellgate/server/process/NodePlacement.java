@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.topology.ReplicaSpec;
@@ -196,7 +197,12 @@ final class NodePlacement {
           replica.getRecoveryEpoch(),
           proposal.recoveryEpoch());
     } else {
+      ShardConfiguration previous = requireNonNull(replica.findCommittedConfiguration());
       String refusal = replica.changeConfiguration(proposal.toConfiguration());
+      if (refusal == null && !proposal.voters().getFirst().equals(previous.voters().getFirst())) {
+        // The failback delay guards against a replica that keeps failing, not against this.
+        replica.transferPrimary(0);
+      }
       if (refusal != null) {
         LOGGER.debug("Shard {} refused a move: {}", spec.shard(), refusal);
       }

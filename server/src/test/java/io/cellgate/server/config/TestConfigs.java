@@ -28,6 +28,16 @@ public final class TestConfigs {
       NodeLayout layout,
       int hostsPerSite,
       Map<String, List<String>> routerHostsBySite) {
+    return createConfig(directory, shardCount, layout, hostsPerSite, routerHostsBySite, "");
+  }
+
+  public static ClusterConfig createConfig(
+      Path directory,
+      int shardCount,
+      NodeLayout layout,
+      int hostsPerSite,
+      Map<String, List<String>> routerHostsBySite,
+      String primarySite) {
     Map<String, List<String>> hostsBySite = new TreeMap<>();
     for (String site : List.of("a", "b", "c")) {
       hostsBySite.put(
@@ -51,10 +61,11 @@ public final class TestConfigs {
           }
         };
     return new ClusterConfig(
-        directory.resolve("topology.json"),
-        ClusterSettings.create("data", true, false, Duration.ZERO, 64),
-        new PlacementPlanner(hostsBySite, shardCount, layout)
-            .createPlacement(routerHostsBySite, ports));
+            directory.resolve("topology.json"),
+            ClusterSettings.create("data", true, false, Duration.ZERO, 64),
+            new PlacementPlanner(hostsBySite, shardCount, layout, primarySite)
+                .createPlacement(routerHostsBySite, ports))
+        .withPrimarySite(primarySite);
   }
 
   /**

@@ -7,6 +7,7 @@ import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.NodeLayout;
+import io.cellgate.server.config.Placement;
 import io.cellgate.server.config.PlacementFile;
 import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
@@ -25,6 +26,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the scheduler's proposals to their end, and checks every configuration on the way. */
 class MovePlannerTest {
@@ -62,6 +65,71 @@ class MovePlannerTest {
                 .values())
         .hasSize(12)
         .allMatch(count -> count >= 19 && count <= 24);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 8})
+  void clusterThatIsCreatedWithAPrimarySiteMovesNoReplica(int nodesPerSite) {
+    config =
+        TestConfigs.createConfig(
+            directory, SHARD_COUNT, NodeLayout.DEFAULT, nodesPerSite, Map.of(), "b");
+
+    assertThat(runMoves()).isZero();
+
+    assertPrimarySite("b", nodesPerSite);
+    assertThat(countBySite(0, Placement.REPLICA_COUNT))
+        .isEqualTo(Map.of("a", 384L, "b", 512L, "c", 384L));
+  }
+
+  @Test
+  void primarySiteGetsItsSecondReplicasAndClearingItRestoresTheSites() {
+    List<String> initialSites = listSites();
+
+    config = config.withPrimarySite("c");
+    assertThat(runMoves()).as("the shards with one replica in site c").isBetween(86, 90);
+    assertPrimarySite("c", 2);
+
+    config = config.withPrimarySite("a");
+    runMoves();
+    assertPrimarySite("a", 2);
+
+    config = config.withPrimarySite("");
+    runMoves();
+    assertThat(listSites()).isEqualTo(initialSites);
+  }
+
+  @Test
+  void primarySiteKeepsThePrimariesWhileItLacksANode() {
+    config = config.withPrimarySite("a");
+    runMoves();
+
+    healthById.put("node-a-0", NodeHealth.FAILED);
+    runMoves();
+
+    assertThat(countBySite(0, 1)).containsOnlyKeys("a");
+    healthById.clear();
+    runMoves();
+    assertThat(countBySite(0, 2)).containsOnlyKeys("a");
+  }
+
+  /** Both other sites take primaries if {@code site} is lost. */
+  private void assertPrimarySite(String site, int nodeCount) {
+    assertThat(countBySite(0, 2)).containsOnlyKeys(site);
+    assertThat(countBySite(2, 3).values()).hasSize(2).allMatch(count -> count > SHARD_COUNT / 3);
+    assertThat(countByNode(selectRanks(0, 1)).values())
+        .hasSize(nodeCount)
+        .allMatch(count -> Math.abs(count * nodeCount - SHARD_COUNT) <= SHARD_COUNT / 5);
+  }
+
+  private Stream<ReplicaSpec> selectRanks(int firstRank, int endRank) {
+    return IntStream.range(0, SHARD_COUNT)
+        .boxed()
+        .flatMap(shard -> config.getReplicas(shard).subList(firstRank, endRank).stream());
+  }
+
+  private Map<String, Long> countBySite(int firstRank, int endRank) {
+    return selectRanks(firstRank, endRank)
+        .collect(Collectors.groupingBy(ReplicaSpec::site, Collectors.counting()));
   }
 
   @Test
@@ -279,6 +347,7 @@ class MovePlannerTest {
   /** Returns the number of moves until the scheduler proposes none. */
   private int runMoves() {
     int moveCount = 0;
+    int proposalCount = 0;
     for (List<PlacementMap.Shard> proposals = chooseProposals();
         !proposals.isEmpty();
         proposals = chooseProposals()) {
@@ -287,14 +356,18 @@ class MovePlannerTest {
         int shard = proposal.voters().getFirst().shard();
         assertThat(config.getShard(shard).toConfiguration().findRefusal(proposal.toConfiguration()))
             .isNull();
-        ShardConfiguration next = proposal.toConfiguration().advanceMove().advanceMove();
+        ShardConfiguration next = proposal.toConfiguration();
+        if (next.move() != null) {
+          next = next.advanceMove().advanceMove();
+          moveCount++;
+        }
         assertThat(next.voters().stream().map(voter -> config.getNode(voter.nodeId()).host()))
             .doesNotHaveDuplicates();
         finished.put(shard, PlacementMap.Shard.create(0, next));
       }
       config = config.withPlacementMap(new PlacementMap(Map.of(), finished));
-      moveCount += proposals.size();
-      assertThat(moveCount).isLessThan(10 * SHARD_COUNT);
+      proposalCount += proposals.size();
+      assertThat(proposalCount).isLessThan(10 * SHARD_COUNT);
     }
     return moveCount;
   }
