@@ -212,6 +212,14 @@ final class BatchRun {
               ClusterError.OVERLOADED, "gets more requests for one row's lock than it can grant"));
       return;
     }
+    if (isRefusable()
+        && !transaction.hasLocks()
+        && term.getLockQueueAdmission().estimateWaitNanos(key) > getRemainingNanos()) {
+      failBatch(
+          ClusterError.LOCK_WAIT_TIMEOUT.toException(
+              "Lock wait timeout would be exceeded, since the row's queue is too long; try restarting transaction"));
+      return;
+    }
     loader.discardRows();
     LockTable locks = term.getLocks();
     if (++lockWaitCount <= MAX_WAITS_WITH_RELEASE) {

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Edge-chasing deadlock detection. A probe follows this shard's wait-for edges without a message,
@@ -24,6 +25,8 @@ import java.util.SplittableRandom;
  *
  * <p>Probes only make the usual deadlock end at once. A node follows edges at a limited rate, and
  * few of those to a lock with many holders. Routers find the other cycles from {@link #listWaits}.
+ *
+ * <p>A probe also shows that the transactions on its path block others, which gives them priority.
  */
 final class DeadlockDetector {
   /** Cycles that are no longer than this are found by any member's probe, and so at once. */
@@ -108,7 +111,7 @@ final class DeadlockDetector {
    */
   private List<LockOwner> selectBlockers(Step step, LockOwner first) {
     OpenTransaction waiter = step.waiter();
-    LockRequest lock = waiter.running == null ? null : waiter.running.getAwaitedLock();
+    LockRequest lock = findAwaitedLock(waiter);
     if (lock == null) {
       return List.of();
     }
@@ -123,6 +126,10 @@ final class DeadlockDetector {
             && locks.isConflictingHolder(lock, first)
         ? List.of(first)
         : owners.stream().filter(this::hasRunningBatch).toList();
+  }
+
+  private static @Nullable LockRequest findAwaitedLock(OpenTransaction transaction) {
+    return transaction.running == null ? null : transaction.running.getAwaitedLock();
   }
 
   private boolean hasRunningBatch(LockOwner owner) {
@@ -169,6 +176,9 @@ final class DeadlockDetector {
   private boolean addStep(Deque<Step> steps, OpenTransaction transaction, DeadlockProbe probe) {
     if (!visits.tryAddVisit(probe.id(), transaction.owner.id)) {
       return false;
+    }
+    if (!transaction.owner.id.equals(probe.initiator())) {
+      term.getLocks().prioritizeBlocker(transaction.owner, findAwaitedLock(transaction));
     }
     steps.add(new Step(transaction, probe));
     return true;

@@ -38,6 +38,9 @@ final class LockOwner {
   /** Whether this is a {@link RowReservation}, which yields to the transaction of the same id. */
   boolean isReservation;
 
+  /** Whether a deadlock probe has shown that another transaction waits for the owner. */
+  boolean blocksOthers;
+
   LockOwner(TransactionId id, @Nullable Connection connection) {
     this.id = id;
     this.connection = connection;

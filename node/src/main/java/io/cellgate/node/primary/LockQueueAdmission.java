@@ -3,14 +3,16 @@ package io.cellgate.node.primary;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.codec.ByteKey;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
  * Refuses new waiters for a key whose queue keeps growing although its lock is being granted. The
  * waiters behind one long holder, and those of a fixed number of clients, are not an overload: they
- * wait until their lock wait timeout, as in InnoDB.
+ * wait until their lock wait timeout, as in InnoDB. It also estimates how long a new waiter waits.
  */
 final class LockQueueAdmission {
   private static final long WINDOW_NANOS = SECONDS.toNanos(1);
@@ -27,6 +29,8 @@ final class LockQueueAdmission {
 
   private static final int MAX_SCORE = 3;
 
+  private static final int SAMPLED_GRANT_COUNT = 16;
+
   private final LongSupplier nanoTime;
   private final Map<ByteKey, KeyQueue> queues = new HashMap<>();
 
@@ -40,6 +44,12 @@ final class LockQueueAdmission {
     return queue != null && queue.recordArrival(nanoTime.getAsLong());
   }
 
+  /** Returns the wait of a request that joins the end of the queue of {@code key}; 0 if unknown. */
+  long estimateWaitNanos(ByteKey key) {
+    KeyQueue queue = queues.get(key);
+    return queue == null ? 0 : queue.waiterCount * queue.estimateGrantIntervalNanos();
+  }
+
   void addWaiter(ByteKey key) {
     queues.computeIfAbsent(key, _ -> new KeyQueue(nanoTime.getAsLong())).waiterCount++;
   }
@@ -48,22 +58,47 @@ final class LockQueueAdmission {
     queues.computeIfPresent(
         key,
         (_, queue) -> {
-          queue.grantCount += isGranted ? 1 : 0;
+          if (isGranted) {
+            queue.recordGrant(nanoTime.getAsLong());
+          }
           return --queue.waiterCount == 0 ? null : queue;
         });
   }
 
   private static final class KeyQueue {
     int waiterCount;
-    int grantCount;
+    private int grantCount;
     private int arrivalCount;
     private int score;
     private boolean isRefusing;
     private long maxWaiterCount;
     private long windowStartNanoTime;
 
+    /** A ring buffer of the times before the last grants. */
+    private final long[] grantIntervalsNanos = new long[SAMPLED_GRANT_COUNT];
+
+    private long totalGrantCount;
+    private long lastGrantNanoTime;
+
     KeyQueue(long now) {
       windowStartNanoTime = now;
+      lastGrantNanoTime = now;
+    }
+
+    void recordGrant(long now) {
+      grantCount++;
+      grantIntervalsNanos[(int) (totalGrantCount++ % SAMPLED_GRANT_COUNT)] =
+          now - lastGrantNanoTime;
+      lastGrantNanoTime = now;
+    }
+
+    /** It omits the longest interval, since one long holder says nothing about the waiters. */
+    long estimateGrantIntervalNanos() {
+      if (totalGrantCount < SAMPLED_GRANT_COUNT) {
+        return 0;
+      }
+      LongSummaryStatistics intervals = Arrays.stream(grantIntervalsNanos).summaryStatistics();
+      return (intervals.getSum() - intervals.getMax()) / SAMPLED_GRANT_COUNT;
     }
 
     boolean recordArrival(long now) {

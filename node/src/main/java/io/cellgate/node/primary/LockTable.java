@@ -1,5 +1,7 @@
 package io.cellgate.node.primary;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.KeyRange;
@@ -27,15 +29,38 @@ import org.jspecify.annotations.Nullable;
 /**
  * Key and range locks, for one primary term. Every wait is for one key: a scan checks each key that
  * it passes, and then locks the range behind it. The oldest waiting transaction is granted first:
- * it is the likeliest to hold other locks, and one order on all shards makes fewer deadlocks. See
- * journal/locking.md.
+ * it is the likeliest to hold other locks, and one order on all shards makes fewer deadlocks. One
+ * that others wait for counts as older. See journal/locking.md and journal/lock-convoys.md.
  */
 final class LockTable {
   static final int MAX_RELEASES_PER_STEP = 512;
 
-  /** A waiter that already has a weaker lock on the key goes first, since the rest wait for it. */
-  private record Waiter(
-      LockOwner owner, LockRequest request, boolean isHolder, long sequence, Runnable onGranted) {}
+  /** A transaction that blocks others passes only the waiters that are at most this much older. */
+  private static final long BLOCKER_PRIORITY_NANOS = SECONDS.toNanos(5);
+
+  private static final class Waiter {
+    final LockOwner owner;
+    final LockRequest request;
+
+    /** One that already has a weaker lock on the key goes first, since the rest wait for it. */
+    final boolean isHolder;
+
+    final long sequence;
+    final Runnable onGranted;
+
+    /** The lower goes first. It changes only while this waiter is in no queue. */
+    long priority;
+
+    Waiter(
+        LockOwner owner, LockRequest request, boolean isHolder, long sequence, Runnable onGranted) {
+      this.owner = owner;
+      this.request = request;
+      this.isHolder = isHolder;
+      this.sequence = sequence;
+      this.onGranted = onGranted;
+      this.priority = owner.id.position() - (owner.blocksOthers ? BLOCKER_PRIORITY_NANOS : 0);
+    }
+  }
 
   /** The requests of one kind for one key conflict with the same holders. */
   private record RequestKind(LockMode mode, boolean inserts, boolean checksGap) {
@@ -52,9 +77,10 @@ final class LockTable {
   private static final LockOwner NO_OWNER = new LockOwner(new TransactionId(0, 0), null);
 
   private static final Comparator<Waiter> GRANT_ORDER =
-      Comparator.<Waiter, Boolean>comparing(waiter -> !waiter.isHolder())
-          .thenComparing(waiter -> waiter.owner().id)
-          .thenComparingLong(Waiter::sequence);
+      Comparator.<Waiter, Boolean>comparing(waiter -> !waiter.isHolder)
+          .thenComparingLong(waiter -> waiter.priority)
+          .thenComparing(waiter -> waiter.owner.id)
+          .thenComparingLong(waiter -> waiter.sequence);
 
   /** Ordered, so that a scan finds the uncommitted inserts in its range. */
   private final NavigableMap<byte[], LockOwner> exclusiveHolders =
@@ -80,8 +106,8 @@ final class LockTable {
       return holders;
     }
     for (Waiter waiter : queue.headSet(new Waiter(owner, request, false, 0, () -> {}))) {
-      if (request.conflictsWithWaiter(waiter.request())) {
-        return List.of(waiter.owner());
+      if (request.conflictsWithWaiter(waiter.request)) {
+        return List.of(waiter.owner);
       }
     }
     return holders;
@@ -95,9 +121,9 @@ final class LockTable {
     List<LockOwner> holders = findConflictingHolders(request, owner, maxCount);
     listedEdgeCount += holders.size();
     NavigableSet<Waiter> queue = queues.get(request.key());
-    return !holders.isEmpty() || queue == null || queue.first().owner().equals(owner)
+    return !holders.isEmpty() || queue == null || queue.first().owner.equals(owner)
         ? holders
-        : List.of(queue.first().owner());
+        : List.of(queue.first().owner);
   }
 
   /** Returns whether {@code holder} has a key lock or a row's range lock that blocks a request. */
@@ -142,16 +168,14 @@ final class LockTable {
     Map<RequestKind, LockWaitGroup> groups = new LinkedHashMap<>();
     for (Waiter waiter : queue) {
       LockWaitGroup group =
-          groups.computeIfAbsent(new RequestKind(waiter.request()), _ -> createGroup(waiter));
-      if (group.holders().isEmpty() && !waiter.isHolder()) {
+          groups.computeIfAbsent(new RequestKind(waiter.request), _ -> createGroup(waiter));
+      if (group.holders().isEmpty() && !waiter.isHolder) {
         group = groups.values().iterator().next();
       }
-      if (waiter.owner().connection != null) {
+      if (waiter.owner.connection != null) {
         group
             .waiters()
-            .add(
-                new LockWaitGroup.Waiter(
-                    waiter.owner().id, getWaitNanos.applyAsLong(waiter.owner())));
+            .add(new LockWaitGroup.Waiter(waiter.owner.id, getWaitNanos.applyAsLong(waiter.owner)));
       }
     }
     return groups.values();
@@ -159,7 +183,7 @@ final class LockTable {
 
   private LockWaitGroup createGroup(Waiter waiter) {
     return new LockWaitGroup(
-        findConflictingHolders(waiter.request(), NO_OWNER).stream()
+        findConflictingHolders(waiter.request, NO_OWNER).stream()
             .filter(holder -> holder.connection != null)
             .map(holder -> holder.id)
             .toList(),
@@ -217,8 +241,8 @@ final class LockTable {
     return queues.values().stream()
         .limit(MAX_EXAMINED_QUEUES)
         .anyMatch(queue ->
-            !queue.first().owner().equals(holder)
-                && isConflictingHolder(queue.first().request(), holder));
+            !queue.first().owner.equals(holder)
+                && isConflictingHolder(queue.first().request, holder));
   }
 
   /** Returns whether a range lock of {@code owner} covers the row {@code key}, not only its gap. */
@@ -306,6 +330,26 @@ final class LockTable {
         grantWaiters(key);
       }
     };
+  }
+
+  /**
+   * Records that another transaction waits for {@code owner}, and moves its {@code queued} request,
+   * if any, forward. One that only other waiters block stays, so that no wait ends by this.
+   */
+  void prioritizeBlocker(LockOwner owner, @Nullable LockRequest queued) {
+    if (owner.blocksOthers) {
+      return;
+    }
+    NavigableSet<Waiter> queue = queued == null ? null : queues.get(queued.key());
+    if (queued != null && queue != null && !findConflictingHolders(queued, owner, 1).isEmpty()) {
+      Waiter waiter = queue.ceiling(new Waiter(owner, queued, false, 0, () -> {}));
+      if (waiter != null && waiter.owner.equals(owner)) {
+        queue.remove(waiter);
+        waiter.priority -= BLOCKER_PRIORITY_NANOS;
+        queue.add(waiter);
+      }
+    }
+    owner.blocksOthers = true;
   }
 
   /** Releases the locks of {@code owner}. Beyond the first few hundred, later tasks do so. */
@@ -421,13 +465,13 @@ final class LockTable {
     boolean isBlocked = false;
     for (Iterator<Waiter> waiters = queue.iterator(); waiters.hasNext(); ) {
       Waiter waiter = waiters.next();
-      if (isBlocked && !waiter.isHolder()) {
+      if (isBlocked && !waiter.isHolder) {
         break;
       }
-      if (findConflictingHolders(waiter.request(), waiter.owner(), 1).isEmpty()) {
+      if (findConflictingHolders(waiter.request, waiter.owner, 1).isEmpty()) {
         waiters.remove();
-        grant(key, waiter.request().mode(), waiter.owner());
-        waiter.onGranted().run();
+        grant(key, waiter.request.mode(), waiter.owner);
+        waiter.onGranted.run();
       } else {
         isBlocked = true;
       }

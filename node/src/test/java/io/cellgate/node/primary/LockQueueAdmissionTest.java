@@ -1,10 +1,12 @@
 package io.cellgate.node.primary;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.codec.ByteKey;
 import java.util.IntSummaryStatistics;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,6 +28,20 @@ class LockQueueAdmissionTest {
       assertThat(lengths.getMin()).isBetween(limit - 2, limit);
       assertThat(lengths.getMax()).isLessThanOrEqualTo(limit + 2 * grantsPerSecond + 2);
     }
+  }
+
+  @Test
+  void estimateNeeds16GrantsAndIgnoresOneLongHolder() {
+    for (int count = 0; count < 48; count++) {
+      admission.addWaiter(KEY);
+    }
+    for (int count = 0; count < 16; count++) {
+      assertThat(admission.estimateWaitNanos(KEY)).isZero();
+      nanoTime += count == 5 ? SECONDS.toNanos(30) : MILLISECONDS.toNanos(100);
+      admission.removeWaiter(KEY, /* isGranted= */ true);
+    }
+
+    assertThat(admission.estimateWaitNanos(KEY)).isEqualTo(SECONDS.toNanos(3));
   }
 
   /** Two requests arrive for each grant. Returns the queue's lengths after the grants. */

@@ -77,6 +77,22 @@ final class HotRowOverloadScenarioTest extends Scenario {
     assertThat(refusedCount).isZero();
   }
 
+  @Test
+  void waiterThatWouldTimeOutIsRefusedAtOnceAndKeepsItsTransaction() {
+    runSteps(100, _ -> 50 - waiting.size());
+    ScriptedTransaction refused =
+        new ScriptedTransaction(
+            simulation, getRouter("a").findGateway(), REPEATABLE_READ, SECONDS.toNanos(2));
+
+    refused.start(INCREMENT, 0, 0);
+    runSteps(1, _ -> 0);
+
+    assertThat(refused.findResult()).isEqualTo("error 1205");
+    assertThat(refused.start(INCREMENT, 0, 1).await()).doesNotStartWith("error");
+    assertThat(refused.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+    finishTransactions();
+  }
+
   /** {@code countArrivals} returns the number of transactions that start in a step. */
   private void runSteps(int stepCount, IntUnaryOperator countArrivals) {
     for (int step = 0; step < stepCount; step++) {
