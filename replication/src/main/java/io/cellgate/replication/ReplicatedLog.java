@@ -18,6 +18,9 @@ public interface ReplicatedLog {
    */
   LogEntry append(byte[] payload);
 
+  /** Is {@link #append}, or returns null if the entry would be above {@code maxPosition}. */
+  @Nullable LogEntry tryAppend(byte[] payload, long maxPosition);
+
   /**
    * Under load, a node sends and syncs new entries once per write cycle. It then returns true, and
    * runs {@code task} just before the next one, so an entry that it appends is committed no later.

@@ -158,6 +158,12 @@ final class CommitParticipant {
     return releasePosition;
   }
 
+  /** Makes the next holders of locks follow a commit at {@code position} on other shards. */
+  void recordRelease(long position) {
+    context.clock().observe(position);
+    releasePosition = Math.max(releasePosition, position);
+  }
+
   IntentIndex getUnapplied() {
     return unapplied;
   }
@@ -235,13 +241,19 @@ final class CommitParticipant {
         encoded.error() == null
             ? findRefusal(transaction, id, encoded.command())
             : new Reply.Failed(encoded.error());
-    if (refusal != null) {
+    LogEntry entry =
+        refusal == null
+            ? tryAppendRecord(id, encoded.payloads(), transaction.maxRecordPosition)
+            : null;
+    if (entry == null) {
       locks.releaseAll(transaction.owner);
-      call.reply(refusal);
+      call.reply(
+          refusal != null
+              ? refusal
+              : createRollback("the commit was delayed until other shards had freed its locks"));
       return;
     }
     Command.WriteSet writeSet = encoded.writeSet();
-    LogEntry entry = appendRecord(id, encoded.payloads());
     state.getDecoder().recordAppend(entry.getId(), encoded.command());
     if (!(encoded.command() instanceof Command.Prepare)) {
       addUnapplied(
@@ -518,15 +530,22 @@ final class CommitParticipant {
   }
 
   private void appendFence(TransactionId id) {
-    appendRecord(id, List.of(new Command.Fence(id).encode()));
+    awaitRecord(id, context.log().append(new Command.Fence(id).encode()).index());
   }
 
-  private LogEntry appendRecord(TransactionId id, List<byte[]> payloads) {
+  /** Only a record of one entry can have a {@code maxPosition}: no fragment may be the last. */
+  private @Nullable LogEntry tryAppendRecord(
+      TransactionId id, List<byte[]> payloads, long maxPosition) {
+    if (payloads.size() > 1 && maxPosition != Long.MAX_VALUE) {
+      return null;
+    }
     for (int index = 0; index < payloads.size() - 1; index++) {
       context.log().append(payloads.get(index));
     }
-    LogEntry entry = context.log().append(payloads.getLast());
-    awaitRecord(id, entry.index());
+    LogEntry entry = context.log().tryAppend(payloads.getLast(), maxPosition);
+    if (entry != null) {
+      awaitRecord(id, entry.index());
+    }
     return entry;
   }
 

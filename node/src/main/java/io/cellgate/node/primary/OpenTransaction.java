@@ -108,6 +108,9 @@ final class OpenTransaction {
   /** The last uncommitted entry whose values the transaction has seen. */
   long dependencyIndex;
 
+  /** Its commit or PREPARE is refused above this position. */
+  long maxRecordPosition = Long.MAX_VALUE;
+
   @Nullable BatchRun running;
 
   OpenTransaction(Connection connection, TransactionId id, long snapshot, long uncertaintyLimit) {

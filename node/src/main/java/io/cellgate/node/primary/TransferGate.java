@@ -47,7 +47,7 @@ final class TransferGate {
     return request.commitId() != null || request.owner().position() <= closePosition || !isClosed();
   }
 
-  private boolean isClosed() {
+  boolean isClosed() {
     return context.loop().nanoTime() - expiryNanoTime < 0;
   }
 }

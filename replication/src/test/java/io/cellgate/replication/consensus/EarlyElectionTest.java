@@ -78,7 +78,7 @@ final class EarlyElectionTest {
       node.advanceMillis(10);
     }
     assertThat(node.announcedTerms).containsExactly(3L);
-    assertThat(node.consensus.append(new byte[] {1}).position())
+    assertThat(node.consensus.tryAppend(new byte[] {1}, Long.MAX_VALUE).position())
         .isGreaterThan(lastPosition + ReplicatedLog.LEASE_NANOS);
     assertThat(node.replica.clock.getMissedNanos()).as("the jump").isLessThan(1000);
   }

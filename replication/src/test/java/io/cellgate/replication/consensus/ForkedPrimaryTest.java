@@ -109,7 +109,9 @@ final class ForkedPrimaryTest {
     winElection();
     EntryId termStart = node.log.getLast();
     long position =
-        reusesIndex ? node.consensus.append(new byte[] {2}).position() : termStart.position() + 1;
+        reusesIndex
+            ? node.consensus.tryAppend(new byte[] {2}, Long.MAX_VALUE).position()
+            : termStart.position() + 1;
     node.syncLog();
     LogEntry forgotten = LogEntry.createNext(termStart, "0", 2, position, new byte[] {1});
 

@@ -65,7 +65,7 @@ final class RestoredDisksTest {
 
   @Test
   void acknowledgementsOfRestoredDisksCommitNothingForADeposedPrimary() throws IOException {
-    EntryId replaced = replicas[0].consensus.append(new byte[] {1}).getId();
+    EntryId replaced = replicas[0].consensus.tryAppend(new byte[] {1}, Long.MAX_VALUE).getId();
     runConnected(50, 0, 1);
     runConnected(2000, 2, 3, 4);
     assertThat(replicas[2].replica.getCommitted().index()).isGreaterThanOrEqualTo(replaced.index());

@@ -22,6 +22,7 @@ import io.cellgate.transport.protocol.TransactionId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class CommitDriver {
   private @Nullable Callback<Outcome> callback;
   private @Nullable DatabaseException rejection;
   private Cancellable timer = Cancellable.NONE;
+  private Consumer<Outcome> decisionListener = _ -> {};
 
   /** The callback fails with {@link ClusterError#CONFLICT} only if the commit can never happen. */
   CommitDriver(
@@ -60,13 +62,20 @@ final class CommitDriver {
     this.callback = callback;
   }
 
-  void commit(TransactionId owner, List<Participant> participants, List<Guard> guards) {
+  /** {@code listener} learns the outcome before the callback does, whose success can be held. */
+  void setDecisionListener(Consumer<Outcome> listener) {
+    decisionListener = listener;
+  }
+
+  /** No participant logs the commit above {@code maxPosition}. */
+  void commit(
+      TransactionId owner, List<Participant> participants, List<Guard> guards, long maxPosition) {
     for (Participant participant : participants) {
       callShard(
           participant.shard,
           requireNonNull(participant.link),
           new PrimaryRequest.Commit(
-              owner, commitId, participant.firstDiscardedBatch, shards, guards));
+              owner, commitId, participant.firstDiscardedBatch, shards, guards, maxPosition));
     }
     timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::queryStatus);
   }
@@ -132,6 +141,7 @@ final class CommitDriver {
     }
     callback = null;
     timer.cancel();
+    decisionListener.accept(decision);
     switch (decision.state()) {
       case COMMITTED -> {
         scheduleResolve(decision.position());

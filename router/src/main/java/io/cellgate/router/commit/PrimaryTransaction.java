@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -284,7 +285,35 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   private void commitWrites(Callback<Long> callback) {
-    List<Participant> voters = getLockHolders();
+    List<Participant> holders = getLockHolders();
+    // A retry does without leases, so that a delay cannot roll it back again.
+    if (previousAttempt != null || !LeaseRound.isWorthwhile(holders)) {
+      startCommit(holders, LeaseRound.NO_LEASE, _ -> {}, callback);
+      return;
+    }
+    LeaseRound round = new LeaseRound(client, id, holders);
+    round.requestLeases(endPosition -> {
+      if (!active) {
+        callback.onFailure(client.recordFailure(getAbortCause()));
+      } else if (endPosition == LeaseRound.NO_LEASE) {
+        startCommit(holders, endPosition, _ -> {}, callback);
+      } else {
+        client.getMonitor().getCounters().getCounter("router_leased_commits_total").increment();
+        startCommit(
+            holders.stream().filter(holder -> holder.hasWrites).toList(),
+            endPosition,
+            decision -> round.releaseLeases(decision, lockRelease),
+            callback);
+      }
+    });
+  }
+
+  /** The other shards with locks have leases through {@code maxPosition}. */
+  private void startCommit(
+      List<Participant> voters,
+      long maxPosition,
+      Consumer<Outcome> onDecision,
+      Callback<Long> callback) {
     for (Participant voter : voters) {
       if (voters.size() > 1 && client.getLinks(voter.shard).hasLostPrimary()) {
         // The other shards would keep their PREPAREs, with locks and memory, until it returns.
@@ -293,7 +322,7 @@ public final class PrimaryTransaction implements Transaction {
         return;
       }
     }
-    voters.forEach(voter -> participants.remove(voter.shard));
+    participants.values().removeIf(participant -> participant.hasLocks);
     close();
     client.getMetrics().getCommits(voters.size() > 1).increment();
     Callback<Outcome> onOutcome =
@@ -303,12 +332,14 @@ public final class PrimaryTransaction implements Transaction {
               callback.onSuccess(position);
             },
             error -> callback.onFailure(client.recordFailure(error)));
-    new CommitDriver(
+    CommitDriver driver =
+        new CommitDriver(
             client,
             client.createId(),
             voters.stream().map(voter -> voter.shard).toList(),
-            onOutcome)
-        .commit(id, voters, List.copyOf(guardsByKey.values()));
+            onOutcome);
+    driver.setDecisionListener(onDecision);
+    driver.commit(id, voters, List.copyOf(guardsByKey.values()), maxPosition);
   }
 
   void addGuards(List<Guard> guards) {

@@ -29,6 +29,7 @@ final class InitialCounters {
   private static final List<String> ROUTER_COUNTERS =
       List.of(
           "router_direct_commits_total",
+          "router_leased_commits_total",
           "router_direct_commit_failures_total",
           "router_commits_looked_up_total",
           "router_conflicts_total",

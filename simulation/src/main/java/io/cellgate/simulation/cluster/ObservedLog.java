@@ -1,5 +1,7 @@
 package io.cellgate.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.state.Fragments;
 import io.cellgate.replication.ClosedPosition;
@@ -102,7 +104,15 @@ final class ObservedLog implements ReplicatedLog {
 
   @Override
   public LogEntry append(byte[] payload) {
-    LogEntry entry = log.append(payload);
+    return requireNonNull(tryAppend(payload, Long.MAX_VALUE));
+  }
+
+  @Override
+  public @Nullable LogEntry tryAppend(byte[] payload, long maxPosition) {
+    LogEntry entry = log.tryAppend(payload, maxPosition);
+    if (entry == null) {
+      return null;
+    }
     SlotMatchesLog.checkSlot(nodeId, slot, log);
     List<byte[]> payloads = fragments.add(payload);
     if (payloads != null && payloads.size() > 1) {

@@ -126,7 +126,7 @@ final class EncodedCommitScenarioTest extends Scenario {
 
   private static Request createCommit(TransactionId id, Guard... guards) {
     return new PrimaryRequest.Commit(
-        id, id, /* firstDiscardedBatch= */ 1, List.of(0), List.of(guards));
+        id, id, /* firstDiscardedBatch= */ 1, List.of(0), List.of(guards), Long.MAX_VALUE);
   }
 
   /** Sends {@code requests} at once to the primary of shard 0, and returns outcomes and errors. */

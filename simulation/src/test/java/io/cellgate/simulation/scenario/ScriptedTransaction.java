@@ -114,6 +114,11 @@ final class ScriptedTransaction {
     return start(action, counter, shards).await();
   }
 
+  /** Returns the position of its commit. */
+  long getPosition() {
+    return transaction.getPosition();
+  }
+
   boolean isFinished() {
     return result != null;
   }

@@ -88,24 +88,61 @@ public sealed interface PrimaryRequest extends Request {
    *
    * @param guards of all the transaction's shards. The commit position is that of the last PREPARE,
    *     so each one must precede the next change of every table that the transaction used
+   * @param maxPosition the end of the transaction's {@link LeaseLocks leases}, above which the
+   *     shard logs nothing; the maximum if it has none
    */
   record Commit(
       TransactionId owner,
       TransactionId commitId,
       int firstDiscardedBatch,
       List<Integer> participants,
-      List<Guard> guards)
+      List<Guard> guards,
+      long maxPosition)
       implements PrimaryRequest {
     static final int TAG = 7;
+    static final int TAG_WITH_MAX_POSITION = 62;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      owner.writeTo(writer.writeByte(TAG));
+      boolean hasMaxPosition = maxPosition != Long.MAX_VALUE;
+      owner.writeTo(writer.writeByte(hasMaxPosition ? TAG_WITH_MAX_POSITION : TAG));
       commitId.writeTo(writer);
       writer
           .writeVarInt(firstDiscardedBatch)
           .writeList(participants, (shard, output) -> output.writeVarInt(shard))
           .writeList(guards, Guard::writeTo);
+      if (hasMaxPosition) {
+        writer.writeLong(maxPosition);
+      }
+    }
+  }
+
+  /**
+   * Precedes a {@link Commit} in which the shards without writes take no part. Answered by {@link
+   * Reply.LockLease}. It needs cluster version 9. See journal/lock-leases.md.
+   */
+  record LeaseLocks(TransactionId owner) implements PrimaryRequest {
+    static final int TAG = 60;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      owner.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /**
+   * Ends a lease and its transaction once the outcome is decided. Answered by {@link
+   * Reply.Released}.
+   *
+   * @param commitPosition or {@link Resolve#ABORTED}
+   */
+  record ReleaseLocks(TransactionId owner, long commitPosition) implements PrimaryRequest {
+    static final int TAG = 61;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      owner.writeTo(writer.writeByte(TAG));
+      writer.writeLong(commitPosition);
     }
   }
 

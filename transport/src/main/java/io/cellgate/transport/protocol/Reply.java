@@ -27,6 +27,7 @@ public sealed interface Reply extends Message {
       case RowChanged.TAG -> new RowChanged(DatabaseException.readFrom(reader), reader.readBytes());
       case LockWaits.TAG -> new LockWaits(reader.readList(LockWaitGroup::readFrom));
       case Reserved.TAG -> new Reserved();
+      case LockLease.TAG -> new LockLease(reader.readLong(), reader.readBoolean());
       case Executed.TAG -> Executed.readFields(reader);
       case Outcome.TAG -> Outcome.readFields(reader);
       case Unavailable.TAG -> new Unavailable(reader.readBoolean());
@@ -366,6 +367,23 @@ public sealed interface Reply extends Message {
           reader.readBoolean(),
           reader.readList(Guard::readFrom),
           CurrentReads.readFrom(reader));
+    }
+  }
+
+  /**
+   * No write that the transaction's locks on this shard exclude gets a position through {@code
+   * endPosition}, whatever fails.
+   *
+   * @param endPosition 0 if the shard refuses, and the maximum on a shard with writes that can log
+   *     them at once
+   * @param hasRowLocks whether a lock covers a row, and not only a gap
+   */
+  record LockLease(long endPosition, boolean hasRowLocks) implements Reply {
+    static final int TAG = 60;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(endPosition).writeBoolean(hasRowLocks);
     }
   }
 

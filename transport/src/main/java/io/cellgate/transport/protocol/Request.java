@@ -88,13 +88,18 @@ public sealed interface Request extends Message
       case ReplicaRequest.NotCommitted.TAG ->
           new ReplicaRequest.NotCommitted(TransactionId.readFrom(reader), reader.readLong());
       case Execute.TAG -> Execute.readFields(reader);
-      case Commit.TAG ->
+      case Commit.TAG, Commit.TAG_WITH_MAX_POSITION ->
           new Commit(
               TransactionId.readFrom(reader),
               TransactionId.readFrom(reader),
               reader.readVarInt(),
               reader.readList(ByteReader::readVarInt),
-              reader.readList(Guard::readFrom));
+              reader.readList(Guard::readFrom),
+              tag == Commit.TAG ? Long.MAX_VALUE : reader.readLong());
+      case PrimaryRequest.LeaseLocks.TAG ->
+          new PrimaryRequest.LeaseLocks(TransactionId.readFrom(reader));
+      case PrimaryRequest.ReleaseLocks.TAG ->
+          new PrimaryRequest.ReleaseLocks(TransactionId.readFrom(reader), reader.readLong());
       case ExecuteAndPrepare.TAG ->
           new ExecuteAndPrepare(
               TransactionId.readFrom(reader),
