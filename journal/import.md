@@ -20,6 +20,16 @@ Each shard's merge finds duplicates as adjacent equal keys. A foreign key adds a
 - 326 MB of CSV in three files, 1,800,000 rows with one secondary index, into 12 shards: 28.8 s, or 11 MB/s, in one run with a profiler. The cluster's nine processes and the command shared three cores. Reading and sorting took 7.7 s, and the command 32 CPU seconds in all. `benchmarks/backup_rate.py --import-format csv` measures it.
 - Of 74 variants of one CSV file as spreadsheets and people save it, 38 gave the same rows, 26 were refused, and 9 had other values on purpose, which were stored as typed. In one, every field was quoted, and its `""` became empty text instead of NULL. That is PostgreSQL's rule, and exports need it.
 
+## LOAD DATA
+
+The router receives the whole file, and then runs one `INSERT` whose rows come from it. Atomicity, repetition after a conflict, rights, generated ids and the binlog therefore need no new rule.
+Streaming it in batches would need a transaction across them that the router cannot repeat, and a transaction's size is limited to about as much anyway. Rows are converted 1,024 at a time, between other connections' work.
+
+`LoadDataIT` compares random files with MySQL 8.4, which showed that MySQL drops the excess fields of an unterminated last line without a warning. These differences remain:
+
+- MySQL repeats warning 1263 for a missing field if the previous line had NULL there, and warns about a NULL that `SET` then replaces.
+- Cutting a line break from the end of a `VARCHAR` is a note in MySQL and a warning here, as in `INSERT`.
+
 ## What remains
 
 - One host does all the work, and needs disk space for all of it.

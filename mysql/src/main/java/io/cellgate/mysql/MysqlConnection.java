@@ -1,5 +1,6 @@
 package io.cellgate.mysql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.ClusterError;
@@ -57,6 +58,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private final Authenticator authenticator;
   private final CommandDispatcher dispatcher;
   private ClientBatch batch;
+
+  /** Takes the payloads of a requested file, else null. */
+  private @Nullable Consumer<byte[]> fileReceiver;
+
   private @Nullable CommandHandler handler;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private int capabilities;
@@ -401,6 +406,28 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     authenticator.authenticate(HandshakeResponse.readChangeUser(reader, capabilities));
   }
 
+  /**
+   * Requests the file {@code name} for the running command, which must not be answered until {@code
+   * receiver} has had the empty payload that ends the file.
+   */
+  public void requestFile(String name, Consumer<byte[]> receiver) {
+    if (!hasCapability(Capabilities.LOCAL_FILES)) {
+      throw ProtocolError.LOCAL_FILES_DISABLED.toException(
+          "Loading local data is disabled; this must be enabled on both the client and server sides");
+    }
+    packets.beginPacket().writeByte(WireFormat.NULL_MARKER).writeCharSequence(name, UTF_8);
+    packets.endPacket();
+    fileReceiver = receiver;
+    hasPendingInput = true;
+    processInput();
+  }
+
+  private void receiveFilePayload(Consumer<byte[]> receiver, byte[] payload) {
+    decoder.releaseMemory();
+    fileReceiver = payload.length == 0 ? null : receiver;
+    receiver.accept(payload);
+  }
+
   /** Continues the current exchange with the client's next payload. */
   void awaitPayload() {
     isCommandRunning = false;
@@ -475,6 +502,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private boolean hasUnfinishedWork() {
     return isAuthenticated
         && isCommandRunning
+        && fileReceiver == null
         && (input.readableBytes() > QUIT_PACKET_BYTES || !getHandler().isCommandDiscardable());
   }
 
@@ -523,7 +551,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     }
     // Usually a command comes whole and alone, and the rest of this method has nothing to change.
     boolean hadInput = hasPendingInput;
-    hasPendingInput = input.isReadable() || decoder.isInPayload();
+    hasPendingInput = input.isReadable() || decoder.isInPayload() || fileReceiver != null;
     if (!hadInput && !hasPendingInput && !isDisconnected) {
       return;
     }
@@ -560,7 +588,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private void restartReadTimeout() {
     readTimeout.cancel();
     readTimeout =
-        decoder.isInPayload() && !isClosed
+        (decoder.isInPayload() || fileReceiver != null) && !isClosed
             ? scheduleTask(getHandler().getReadTimeout(), this::closeUnlessWriting)
             : Cancellable.NONE;
   }
@@ -577,12 +605,19 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void runBufferedCommands() {
-    while (!isCommandRunning && !isClosed && input.isReadable() && isWritable()) {
+    while ((!isCommandRunning || fileReceiver != null)
+        && !isClosed
+        && input.isReadable()
+        && isWritable()) {
       int maxBytes =
           isAuthenticated ? settings.maxPacketBytes() : PacketDecoder.SMALL_PAYLOAD_BYTES;
       byte[] payload = decoder.readPayload(input, maxBytes);
       if (payload == null) {
         return;
+      }
+      if (fileReceiver != null) {
+        receiveFilePayload(fileReceiver, payload);
+        continue;
       }
       isCommandRunning = true;
       long responseNanos = lastActivityNanos;

@@ -19,7 +19,8 @@ public enum ProtocolError implements ErrorCode {
   NO_OPEN_CURSOR(1421, "HY000"),
   TOO_MANY_PREPARED_STATEMENTS(1461, "42000"),
   MALFORMED_PACKET(1835, "HY000"),
-  TLS_REQUIRED(3159, "HY000");
+  TLS_REQUIRED(3159, "HY000"),
+  LOCAL_FILES_DISABLED(3948, "42000");
 
   private final int code;
   private final String sqlState;

@@ -15,8 +15,8 @@ public record Warning(Level level, DatabaseException condition, long rowNumber) 
   /** The codes that MySQL's strict mode turns into errors. */
   private static final Set<Integer> STRICT_CODES =
       Set.of(
-          1048, 1260, 1263, 1264, 1265, 1292, 1301, 1364, 1365, 1366, 1406, 1411, 1441, 3020, 3155,
-          3156);
+          1048, 1260, 1261, 1262, 1263, 1264, 1265, 1292, 1301, 1364, 1365, 1366, 1406, 1411, 1441,
+          3020, 3155, 3156);
 
   /** The severity of a condition. */
   public enum Level {

@@ -37,6 +37,7 @@ public final class MySqlServer implements AutoCloseable {
             "--socket=" + directory.resolve("socket"),
             "--bind-address=127.0.0.1",
             "--port=" + port,
+            "--local-infile",
             "--mysqlx=OFF",
             "--skip-log-bin",
             // conda-forge's build defaults to utf8mb3, unlike Oracle's.

@@ -76,7 +76,7 @@ public final class PacketSocket implements AutoCloseable {
 
   /** Answers the packet that was read last. */
   public void writeReply(ByteBuf payload) {
-    addPacket(payload, nextSequenceId);
+    addPacket(payload, nextSequenceId++);
     flush();
   }
 

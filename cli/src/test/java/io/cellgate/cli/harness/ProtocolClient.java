@@ -23,6 +23,8 @@ public final class ProtocolClient implements AutoCloseable {
   private static final int CAPABILITIES = 1 | 1 << 2 | 1 << 9 | 1 << 13 | 1 << 15 | 1 << 19;
 
   private static final int FOUND_ROWS = 1 << 1;
+  private static final int LOCAL_FILES = 1 << 7;
+  private static final int FILE_PACKET_BYTES = 1 << 16;
   private static final int DEFAULT_COLLATION_ID = 255;
   private static final int COM_QUERY = 0x03;
   private static final int COM_STMT_PREPARE = 0x16;
@@ -57,12 +59,34 @@ public final class ProtocolClient implements AutoCloseable {
 
   public ProtocolClient(int port, String password, boolean reportsFoundRows) throws IOException {
     socket = new PacketSocket(port);
-    logIn(password, CAPABILITIES | (reportsFoundRows ? FOUND_ROWS : 0));
+    logIn(password, CAPABILITIES | LOCAL_FILES | (reportsFoundRows ? FOUND_ROWS : 0));
   }
 
   /** Runs {@code sql} in the text protocol. */
   public Response query(String sql) {
     socket.writeCommands(Unpooled.buffer().writeByte(COM_QUERY).writeBytes(sql.getBytes(UTF_8)));
+    return readResponse(false);
+  }
+
+  /** Runs the LOAD DATA statement {@code sql}, and sends {@code content} as its file. */
+  public Response loadFile(String sql, byte[] content) {
+    return loadFile(sql, content, () -> {});
+  }
+
+  /** Like {@link #loadFile(String, byte[])}, and runs {@code beforeEnd} before the file's end. */
+  public Response loadFile(String sql, byte[] content, Runnable beforeEnd) {
+    socket.writeCommands(Unpooled.buffer().writeByte(COM_QUERY).writeBytes(sql.getBytes(UTF_8)));
+    ByteBuf request = socket.readPacket();
+    if (request.readUnsignedByte() == ERROR_HEADER) {
+      return readError(request);
+    }
+    for (int start = 0; start < content.length; start += FILE_PACKET_BYTES) {
+      socket.writeReply(
+          Unpooled.wrappedBuffer(
+              content, start, Math.min(FILE_PACKET_BYTES, content.length - start)));
+    }
+    beforeEnd.run();
+    socket.writeReply(Unpooled.EMPTY_BUFFER);
     return readResponse(false);
   }
 

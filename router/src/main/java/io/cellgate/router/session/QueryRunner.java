@@ -332,7 +332,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     long warningCount = state.getWarnings().getCount();
     responder.sendOk(
         rowCount,
-        result.lastInsertId(),
+        FileUpload.findFile(statement) == null ? result.lastInsertId() : 0,
         result.formatInfo(statement, state.connection.reportsFoundRows(), warningCount));
   }
 

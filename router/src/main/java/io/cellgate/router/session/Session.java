@@ -103,6 +103,7 @@ final class Session implements CommandHandler {
 
   @Override
   public void finishCommand() {
+    dispatcher.releaseUpload();
     if (hasParseBytes) {
       hasParseBytes = false;
       parseMemory.releaseAll();
@@ -133,6 +134,10 @@ final class Session implements CommandHandler {
     ParseCost cost = ParseCost.measureStatement(text, 0, text.length);
     setParseBytes(cost.getParsingBytes());
     StatementTemplate template = server.statements.getPreparedTemplate(text, state.getDatabase());
+    if (FileUpload.findFile(template.getStatement()) != null) {
+      throw SqlError.NOT_PREPARABLE.toException(
+          "This command is not supported in the prepared statement protocol yet");
+    }
     describeColumns(
         template,
         description -> {
@@ -227,6 +232,7 @@ final class Session implements CommandHandler {
     logins.close();
     state.accountChecks.close();
     dispatcher.interruptQuery();
+    dispatcher.releaseUpload();
     transaction.reset();
     state.tableLocks.releaseInBackground();
     state.temporaryTables.releaseAllTables();

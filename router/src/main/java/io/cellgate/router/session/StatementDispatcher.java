@@ -50,6 +50,9 @@ final class StatementDispatcher {
   private final BinlogStatements binlog;
   private Cancellable runningDdl = Cancellable.NONE;
 
+  /** That of the command's last LOAD DATA, else null. */
+  private @Nullable FileUpload upload;
+
   /** The last long snapshot's cut, which outlives the history from which replicas compute it. */
   private @Nullable Cut longSnapshotCut;
 
@@ -271,6 +274,13 @@ final class StatementDispatcher {
               queries.run(
                   omitsSystemDatabase() ? StatementTemplate.of(SHOW_USER_DATABASES) : template,
                   parameters));
+      case Statement.Insert insert
+          when insert.file() != null && insert.file().content() == null -> {
+        releaseUpload();
+        upload = new FileUpload(state, responder);
+        // The account and the named locks can expire during the upload.
+        upload.receiveFile(template, loaded -> checkAndExecute(loaded, parameters, null));
+      }
       case Statement.Insert _ when state.tableLocks.needsPart() && isRestoringDump() ->
           state.tableLocks.storePart(responder, () -> runStatement(template, parameters));
       default -> queries.run(template, parameters);
@@ -289,9 +299,19 @@ final class StatementDispatcher {
 
   /** Leaves DDL running, as MySQL does when its client disconnects. */
   void interruptQuery() {
+    if (upload != null) {
+      upload.failUpload(ClusterClient.createInterruptedError());
+    }
     state.namedLocks.interruptAcquisition();
     binlog.interrupt();
     queries.interrupt(ClusterClient.createInterruptedError());
+  }
+
+  void releaseUpload() {
+    if (upload != null) {
+      upload.releaseMemory();
+      upload = null;
+    }
   }
 
   boolean isRunningWithoutCommit() {

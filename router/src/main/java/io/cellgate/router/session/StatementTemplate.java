@@ -141,6 +141,13 @@ final class StatementTemplate {
     return new StatementTemplate(new ParsedStatement(statement, 0, null), database);
   }
 
+  /** {@code statement} has the same tables and no parameters. */
+  StatementTemplate withStatement(Statement statement) {
+    return new StatementTemplate(
+        new ParsedStatement(statement, 0, null, ParsedStatement.NO_PARAMETER, parsed.tableUses()),
+        database);
+  }
+
   Statement getStatement() {
     return parsed.statement();
   }

@@ -192,6 +192,7 @@ public final class SystemVariables {
     constants.put("hostname", options.routerId());
     constants.put("init_connect", "");
     constants.put("license", "");
+    constants.put("local_infile", 1L);
     constants.put("lower_case_table_names", 0L);
     constants.put("max_allowed_packet", (long) limits.maxPacketBytes());
     constants.put("max_connections", (long) limits.maxConnections());

@@ -15,7 +15,7 @@ public sealed interface Statement
         SessionStatement {
 
   /**
-   * INSERT with VALUES, SET or a query.
+   * INSERT with VALUES, SET or a query, or LOAD DATA if {@code file} is not null.
    *
    * @param columns empty if the statement names none
    * @param rows a value can be {@link Expression.Default}; {@code VALUES ()} is an empty row
@@ -29,8 +29,24 @@ public sealed interface Statement
       List<String> columns,
       List<List<Expression>> rows,
       @Nullable Select query,
-      List<Assignment> onDuplicateKey)
+      List<Assignment> onDuplicateKey,
+      @Nullable LoadedFile file)
       implements Statement {
+    public Insert(
+        TableName table,
+        Mode mode,
+        List<String> columns,
+        List<List<Expression>> rows,
+        @Nullable Select query,
+        List<Assignment> onDuplicateKey) {
+      this(table, mode, columns, rows, query, onDuplicateKey, null);
+    }
+
+    /** Returns LOAD DATA. */
+    public static Insert ofFile(TableName table, Mode mode, LoadedFile file) {
+      return new Insert(table, mode, List.of(), List.of(), null, List.of(), file);
+    }
+
     /** Plain INSERT, INSERT IGNORE or REPLACE. */
     public enum Mode {
       INSERT,

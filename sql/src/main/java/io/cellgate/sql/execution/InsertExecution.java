@@ -37,6 +37,7 @@ final class InsertExecution extends WriteExecution {
   private final Operation.@Nullable RouterTarget routerTarget;
 
   private final @Nullable SourceRows source;
+  private final @Nullable FileRows fileRows;
   private List<@Nullable Object[]> sourceRows = List.of();
   private int rowCount;
   private @Nullable InsertedRows inserted;
@@ -61,6 +62,7 @@ final class InsertExecution extends WriteExecution {
             : null;
     outcome = new InsertOutcome(0, null);
     source = insert.source() == null ? null : new SourceRows(insert.source(), this);
+    fileRows = insert.file() == null ? null : new FileRows(insert, context, memory);
     warnings.setStrict(program.isStrict());
   }
 
@@ -69,6 +71,12 @@ final class InsertExecution extends WriteExecution {
     if (inserted == null) {
       List<@Nullable Object[]> readRows = source == null ? sourceRows : source.readRows();
       if (readRows == null) {
+        return false;
+      }
+      InsertedRows loaded = fileRows == null ? null : fileRows.evaluateBatch();
+      if (fileRows != null && loaded == null) {
+        Callback<Long> resume = awaitIds(_ -> {});
+        context.environment().getLoop().executeAfterIo(() -> resume.onSuccess(0L));
         return false;
       }
       sourceRows = readRows;
@@ -80,8 +88,13 @@ final class InsertExecution extends WriteExecution {
         // As in InnoDB, a key that the snapshot lacks is a duplicate, and no reason to roll back.
         context.getTransaction().deferSnapshotMove();
       }
-      rowCount = insert.hasQuery() ? sourceRows.size() : insert.rows().size();
-      inserted = InsertedRows.evaluate(insert, context, sourceRows, memory);
+      if (loaded == null) {
+        rowCount = insert.hasQuery() ? sourceRows.size() : insert.rows().size();
+        inserted = InsertedRows.evaluate(insert, context, sourceRows, memory);
+      } else {
+        rowCount = loaded.rows().size() + (loaded.failure() == null ? 0 : 1);
+        inserted = loaded;
+      }
       if (table.findAutoIncrementColumn() >= 0) {
         ids =
             new InsertIds(

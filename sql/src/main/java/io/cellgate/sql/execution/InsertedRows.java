@@ -89,9 +89,17 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
     if (assignments.size() < values.length) {
       fillOmittedColumns(columns, assignments, values);
     }
+    evaluateRowExpressions(insert, values, assignments.size() < values.length);
+    return values;
+  }
+
+  /** Computes the generated columns, and evaluates the checks. */
+  static void evaluateRowExpressions(
+      Operation.Insert insert, @Nullable Object[] values, boolean mayHaveGeneratedColumns) {
+    TableDefinition table = insert.program().table().definition();
     Runnable evaluateExpressions =
         () -> {
-          if (assignments.size() < values.length) {
+          if (mayHaveGeneratedColumns) {
             GeneratedColumns.fillValues(table, values);
           }
           if (insert.program().isStrict()) {
@@ -104,10 +112,9 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
     } else {
       evaluateExpressions.run();
     }
-    return values;
   }
 
-  private static void fillOmittedColumns(
+  static void fillOmittedColumns(
       List<ColumnDefinition> columns,
       List<ColumnAssignment> assignments,
       @Nullable Object[] values) {
@@ -123,7 +130,7 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
     return assignments.stream().anyMatch(assignment -> assignment.column() == column);
   }
 
-  private static @Nullable Object convertValue(
+  static @Nullable Object convertValue(
       ColumnDefinition column, @Nullable Object value, boolean keepsZeroId) {
     if (!column.autoIncrement()) {
       return column.convertValue(value);

@@ -45,6 +45,15 @@ public record StatementResult(
     if (insertCounts == null) {
       return "";
     }
+    if (statement instanceof Statement.Insert insert && insert.file() != null) {
+      boolean replaces = insert.mode() == Statement.Insert.Mode.REPLACE;
+      return "Records: %d  Deleted: %d  Skipped: %d  Warnings: %d"
+          .formatted(
+              insertCounts.records,
+              replaces ? insertCounts.duplicates : 0,
+              replaces ? 0 : insertCounts.duplicates,
+              warningCount);
+    }
     long duplicates = reportsFoundRows ? insertCounts.matchedDuplicates : insertCounts.duplicates;
     return "Records: "
         + insertCounts.records

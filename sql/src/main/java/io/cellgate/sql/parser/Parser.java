@@ -56,6 +56,7 @@ public final class Parser {
           case "SELECT", "WITH", "(", "INSERT", "REPLACE", "UPDATE", "DELETE" ->
               queries.parseStatement();
           case "EXPLAIN", "DESCRIBE", "DESC" -> parseExplain(tokens, queries);
+          case "LOAD" -> new LoadDataParser(tokens, queries).parseStatement();
           case "ANALYZE" -> parseAnalyze(tokens);
           case "SHOW" -> new ShowParser(tokens, expressions).parseShow();
           case "CREATE", "ALTER", "DROP", "TRUNCATE", "RENAME" ->

@@ -83,7 +83,7 @@ final class WriteParser {
     return column.name();
   }
 
-  private List<Assignment> parseAssignments() {
+  List<Assignment> parseAssignments() {
     return tokens.readList(() -> {
       Expression.Column column = expressions.getOperandParser().parseColumn();
       tokens.expectAny("=", ":=");

@@ -122,7 +122,7 @@ final class AssignmentBinder {
     };
   }
 
-  private BoundExpression bindCurrentTimestamp(int column) {
+  BoundExpression bindCurrentTimestamp(int column) {
     Literal scale = Literal.ofLong(table.getColumnType(column).scale());
     return binder
         .createBinder(_ -> null)

@@ -111,6 +111,9 @@ final class InsertPlanner {
             involvesOtherShards ? Operation.RouterTarget.of(table, foreignKeys) : null,
             source,
             insert.query() == null ? 0 : columns.size(),
+            insert.file() == null
+                ? null
+                : new FileBinder(insert.file(), definition, assignments).bindFile(),
             binder.getOptions().isLoadingDump()));
   }
 

@@ -126,6 +126,7 @@ public sealed interface Operation {
    *
    * @param source gives the values that {@code rows} read: {@code selectedCount} of a SELECT, and
    *     then those of subqueries and other columns, which {@code program} can read too
+   * @param file if not null, it replaces {@code rows}
    * @param isLoadingDump see {@link PlanOptions}
    */
   record Insert(
@@ -136,14 +137,15 @@ public sealed interface Operation {
       @Nullable RouterTarget routerTarget,
       @Nullable WriteSource source,
       int selectedCount,
+      @Nullable BoundFile file,
       boolean isLoadingDump)
       implements Operation {
     /**
      * Returns whether it is INSERT ... SELECT, whose one element of {@code rows} applies to each
-     * source row.
+     * source row, or LOAD DATA, which generates ids in the same way.
      */
     public boolean hasQuery() {
-      return selectedCount > 0;
+      return selectedCount > 0 || file != null;
     }
   }
 
