@@ -29,6 +29,7 @@ public final class KeyTemplate {
   private final byte[] prefix;
   private final SqlType[] columnTypes;
   private final int shardKeyIndex;
+  private final boolean isDescending;
 
   /** The expression of each column of the first key, then those of the second, and so on. */
   private final BoundExpression[] values;
@@ -44,6 +45,7 @@ public final class KeyTemplate {
     prefix = Keys.getIndexPrefix(table.id(), route.path().index().id());
     columnTypes = columns.stream().map(table::getColumnType).toArray(SqlType[]::new);
     shardKeyIndex = columns.indexOf(table.shardKeyColumn());
+    isDescending = route.path().descending();
     values = expanded.toArray(BoundExpression[]::new);
   }
 
@@ -71,7 +73,7 @@ public final class KeyTemplate {
     return Arrays.stream(values).allMatch(KeyTemplate::isPlainValue);
   }
 
-  /** Returns a call of {@code program} for each distinct key that a row can have, in key order. */
+  /** Returns a call of {@code program} for each distinct key that a row can have, in scan order. */
   public List<ShardRequest> createRequests(
       byte[] program, @Nullable Object[] parameters, int shardCount) {
     ByteWriter key = new ByteWriter(prefix.length + INITIAL_VALUE_BYTES).writeRaw(prefix);
@@ -95,7 +97,7 @@ public final class KeyTemplate {
         distinct.add(request);
       }
     }
-    return distinct;
+    return isDescending ? distinct.reversed() : distinct;
   }
 
   /** Returns null if no value of a column equals its expression. */
