@@ -210,7 +210,15 @@ public final class ClockMonitor {
   }
 
   private void raiseAlarm(Evidence evidence, String description) {
-    LOGGER.info("This machine may have been suspended or reverted: {}", description);
+    // A process starts at the position of its disk, or of the cluster's creation.
+    boolean isFirstContact =
+        evidence == Evidence.LOCAL_CLOCK
+            && peers.values().stream().allMatch(peer -> peer.latest == null);
+    LOGGER.info(
+        isFirstContact
+            ? "This process has first heard the cluster's time: {}"
+            : "This machine may have been suspended or reverted: {}",
+        description);
     unexplainedNanos = 0;
     if (evidence.isProof()) {
       lastProofTime = loop.nanoTime();
