@@ -285,7 +285,10 @@ final class BatchRun {
       return false;
     }
     transaction.snapshot = snapshot;
-    if (!request.works().isEmpty() && snapshot < context.state().getVersions().getFloorPosition()) {
+    // The view moves a repeated snapshot only if it needs a version that has left memory.
+    if (!request.works().isEmpty()
+        && snapshot < context.state().getVersions().getFloorPosition()
+        && !request.statement().repeatsSnapshot()) {
       snapshot = context.state().getClosedPosition();
       return true;
     }

@@ -40,7 +40,7 @@ final class ReadValidator {
     isExpired = false;
     VersionStore versions = context.state().getVersions();
     for (OpenTransaction.Batched<KeyRange> read : transaction.reads) {
-      isExpired = transaction.snapshot < versions.getFloorPosition();
+      isExpired = !versions.isReadable(read.value(), transaction.snapshot);
       if (isExpired) {
         return false;
       }
@@ -63,7 +63,7 @@ final class ReadValidator {
     DatabaseException error =
         ClusterError.CONFLICT.toException(
             (isExpired
-                    ? "Rolled back: the transaction's snapshot has expired on shard %d, which keeps it for 60 s, or 7 s while heavy writes fill its memory; try restarting transaction"
+                    ? "Rolled back: the transaction's snapshot has expired on shard %d, which keeps it for a changed table for 60 s, or 7 s while heavy writes fill its memory; try restarting transaction"
                     : "Rolled back: a row or table that the transaction read on shard %d has changed since; try restarting transaction")
                 .formatted(context.spec().shard()));
     return changedKey == null ? new Reply.Failed(error) : new Reply.RowChanged(error, changedKey);

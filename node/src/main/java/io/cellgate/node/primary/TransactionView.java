@@ -2,6 +2,7 @@ package io.cellgate.node.primary;
 
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.KeyRange;
@@ -46,6 +47,9 @@ final class TransactionView implements ShardView {
   private List<byte[]> imagePrefixes = List.of();
   private long requiredSnapshot;
 
+  /** Whether only plain reads of keys without an evicted change can be served. */
+  private final boolean isBelowFloor;
+
   TransactionView(NodeContext context, PrimaryTerm term, OpenTransaction transaction) {
     this.context = context;
     this.term = term;
@@ -54,6 +58,7 @@ final class TransactionView implements ShardView {
     this.versions = context.state().getVersions();
     this.snapshot = transaction.snapshot;
     this.requiredSnapshot = snapshot;
+    this.isBelowFloor = snapshot < versions.getFloorPosition();
     this.writes = new PendingWrites(transaction);
     this.current = new CurrentReader(context, term, transaction, writes);
   }
@@ -102,7 +107,7 @@ final class TransactionView implements ShardView {
   @Override
   public byte @Nullable [] get(byte[] key) {
     if (isSerializable()) {
-      return current.get(key, Locking.SHARED);
+      return getCurrentReader().get(key, Locking.SHARED);
     }
     Write own = writes.find(key);
     if (own != null) {
@@ -115,8 +120,9 @@ final class TransactionView implements ShardView {
   @Override
   public Cursor scan(KeyRange range, boolean descending) {
     if (isSerializable()) {
-      return current.scan(range, descending, Locking.SHARED);
+      return getCurrentReader().scan(range, descending, Locking.SHARED);
     }
+    requireReadable(range);
     Cursor committed =
         versions.scan(
             range,
@@ -162,17 +168,17 @@ final class TransactionView implements ShardView {
 
   @Override
   public LockingReader getLockingReader() {
-    return current;
+    return getCurrentReader();
   }
 
   @Override
   public byte @Nullable [] getForUpdate(byte[] key) {
-    return current.getForUpdate(key);
+    return getCurrentReader().getForUpdate(key);
   }
 
   @Override
   public byte @Nullable [] getLatest(byte[] key) {
-    return current.getLatest(key);
+    return getCurrentReader().getLatest(key);
   }
 
   @Override
@@ -243,6 +249,26 @@ final class TransactionView implements ShardView {
         context.limits().maxTransactionBytes() / 4, context.state().hasWholeIndexMemory());
   }
 
+  /** A lock takes a key without a version in memory for unchanged since the snapshot. */
+  private CurrentReader getCurrentReader() {
+    if (isBelowFloor) {
+      throw voidExpiredRun();
+    }
+    return current;
+  }
+
+  private void requireReadable(KeyRange range) {
+    if (!versions.isReadable(range, snapshot)) {
+      throw voidExpiredRun();
+    }
+  }
+
+  /** Returns an error that only ends the program, since the run is repeated at a later snapshot. */
+  private DatabaseException voidExpiredRun() {
+    requireSnapshot(Math.max(context.state().getClosedPosition(), versions.getFloorPosition()));
+    return ClusterError.CONFLICT.toException("The snapshot has expired");
+  }
+
   private boolean isSerializable() {
     return transaction.statement.isolation() == IsolationLevel.SERIALIZABLE;
   }
@@ -256,7 +282,8 @@ final class TransactionView implements ShardView {
         && !tryOvertakeBulkWrites(write, transactionBytes)) {
       throw new Suspension.OnMemory(isBulk);
     }
-    current.lockKey(new LockRequest(write.key(), LockMode.EXCLUSIVE, write.value() != null));
+    getCurrentReader()
+        .lockKey(new LockRequest(write.key(), LockMode.EXCLUSIVE, write.value() != null));
     if (needsImage) {
       // The lock keeps this value current. After a rollback, the next write records it again.
       transaction.setBeforeImage(new Write(write.key(), current.getLatest(write.key())));
@@ -276,6 +303,9 @@ final class TransactionView implements ShardView {
   }
 
   private byte @Nullable [] readAtSnapshot(byte[] key, long uncertaintyLimit) {
+    if (isBelowFloor) {
+      requireReadable(KeyRange.ofKey(key));
+    }
     long blockingPosition = getBlockingPosition(uncertaintyLimit);
     context.state().getInDoubt().check(key, blockingPosition);
     commits.getUnapplied().check(key, blockingPosition);

@@ -59,7 +59,9 @@ public final class CounterProgram implements ShardProgram {
     PUT_MEDIUM,
 
     /** Like {@link #SUM}, with error 1690 in place of its output. */
-    SUM_AND_FAIL;
+    SUM_AND_FAIL,
+    /** Reads one counter without a lock. */
+    GET;
 
     /** The sums ignore {@code counter}. */
     public ShardRequest createRequest(int shard, int counter) {
@@ -91,6 +93,10 @@ public final class CounterProgram implements ShardProgram {
     int result =
         switch (action) {
           case SUM -> sumCounters(view, null);
+          case GET -> {
+            byte[] value = view.get(key);
+            yield value == null ? 0 : new ByteReader(value).readInt();
+          }
           case SUM_AND_FAIL ->
               throw SqlError.RESULT_OUT_OF_RANGE.toException(
                   "The sum is " + sumCounters(view, null));

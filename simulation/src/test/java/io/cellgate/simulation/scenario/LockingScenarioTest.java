@@ -214,6 +214,43 @@ final class LockingScenarioTest extends Scenario {
     assertThat(reader.run(SUM, 0, 1)).isEqualTo(CONFLICT);
   }
 
+  /** The keys of PUT_MEDIUM stand for another table than the counters. */
+  @ParameterizedTest
+  @CsvSource({"PUT_MEDIUM, 1", "INCREMENT, " + CONFLICT})
+  void snapshotExpiresOnlyForTheKeysBesideEvictedChanges(Action write, String expected) {
+    increment("c", 0, 0, 1);
+    ScriptedTransaction reader = begin("c", REPEATABLE_READ);
+    assertThat(reader.run(Action.GET, 0, 0)).isEqualTo("1");
+    for (int seconds = 0; seconds < 80; seconds += 5) {
+      ScriptedTransaction writer = begin("c", REPEATABLE_READ);
+      assertThat(writer.run(write, 0, 0, 1)).doesNotContain("error");
+      assertThat(writer.commit()).isEqualTo(COMMITTED);
+      runForMillis(5000);
+    }
+    increment("c", 0, 1);
+
+    assertThat(reader.run(Action.GET, 0, 1)).isEqualTo(expected);
+    if (write == Action.PUT_MEDIUM) {
+      // Its lock moves the snapshot, which the changed counter of shard 1 forbids.
+      assertThat(reader.run(INCREMENT, 1, 0)).isEqualTo(CONFLICT);
+    }
+  }
+
+  @Test
+  void transactionWritesAfterItsSnapshotHasLeftTheHistory() {
+    ScriptedTransaction transaction = begin("c", REPEATABLE_READ);
+    assertThat(transaction.run(Action.GET, 0, 0, 1)).isEqualTo("0");
+    for (int seconds = 0; seconds < 80; seconds += 5) {
+      ScriptedTransaction writer = begin("c", REPEATABLE_READ);
+      assertThat(writer.run(Action.PUT_MEDIUM, 0, 0, 1)).doesNotContain("error");
+      assertThat(writer.commit()).isEqualTo(COMMITTED);
+      runForMillis(5000);
+    }
+
+    assertThat(transaction.run(INCREMENT, 0, 0)).isEqualTo("0");
+    assertThat(transaction.commit()).isEqualTo(COMMITTED);
+  }
+
   @Test
   void readOfAnExpiredSnapshotRollsBackAfterALockWaitTimeout() {
     ScriptedTransaction reader = begin("c", REPEATABLE_READ);

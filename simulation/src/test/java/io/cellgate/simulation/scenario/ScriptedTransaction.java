@@ -54,7 +54,8 @@ final class ScriptedTransaction {
     List<ShardRequest> requests = createRequests(action, counter, shards);
     return this.<List<Page>>startOperation(
         callback -> {
-          boolean isPlainRead = action == Action.SUM || action == Action.SUM_AND_FAIL;
+          boolean isPlainRead =
+              action == Action.SUM || action == Action.GET || action == Action.SUM_AND_FAIL;
           transaction.beginStatement(isPlainRead ? Footprint.READ : Footprint.LOCK);
           transaction.execute(requests, callback);
         },
