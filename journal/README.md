@@ -44,6 +44,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Deleting commit outcomes](outcome-collection.md)
 - [GET_LOCK across routers](named-locks.md)
 - [Writes in one round trip](one-round-trip-writes.md) (**superseded**: kept only as a patch)
+- [Lock queues that outlast their cause](lock-convoys.md)
+- [Commits without a PREPARE on shards that hold only locks](lock-leases.md)
+- [Snapshots that outlast the history](expired-snapshots.md)
 
 ## Replication and recovery
 
@@ -53,7 +56,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [What five replicas cannot survive](limits-of-five-replicas.md)
 - [Suspended and reverted machines](reverted-machines.md)
 - [Naming entries by chained checksums](chained-checksums.md)
-- [A clean reboot while a site is down](clean-reboots.md) (**superseded**: the records of clean stops were deleted)
+- [A clean reboot while a site is down](clean-reboots.md) (**superseded**: by [spare-voter.md](spare-voter.md))
 - [Failover timing](failover-timing.md)
 - [Electing during a lease](early-election.md)
 - [Moving a primary without failing requests](planned-transfers.md)
@@ -66,6 +69,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Disk errors and forced recovery](disk-errors.md)
 - [One outcome on the healthy shards after a forced recovery](forced-recovery.md)
 - [Fencing the processes that miss a forced recovery](cluster-generations.md)
+- [A spare voter for a second fault](spare-voter.md)
 
 ## Placement and operation
 
@@ -78,6 +82,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The transport between processes](transport.md)
 - [Moving clients between routers](client-failover.md)
 - [Statement statistics](statement-statistics.md)
+- [A primary site](primary-site.md)
 
 ## Storage and node memory
 
@@ -128,6 +133,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Collector pauses of a large cluster](pause-times.md)
 - [The collector of a node with many replicas](node-collector.md)
 - [The footprint of a process](process-footprint.md) (**superseded**: its layout of one process per replica, by [shared-nodes.md](shared-nodes.md))
+- [The short path for key reads](short-path.md)
+- [A router's loops follow its load](router-loops.md)
+- [A node on several cores](node-partitions.md)
+- [The write cycle](write-cycle.md)
+- [One slot per replica for closed positions and reports](shard-slots.md)
 
 ## Queries
 
@@ -141,6 +151,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Parameter types of prepared statements](parameter-types.md)
 - [The digits of a quotient in reports](quotient-digits.md)
 - [Functions and settings that frameworks need](framework-functions.md)
+- [Short first pages for a merged LIMIT](short-first-pages.md)
 
 ## Schemas
 
@@ -170,6 +181,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Dumps and warnings](dumps-and-warnings.md)
 - [LOCK TABLES in a dump file](dump-table-locks.md)
 - [Loading table files through the log](ingestion.md)
+- [Importing files](import.md)
+- [A binlog without files](binlog.md)
 
 ## Test methods
 
