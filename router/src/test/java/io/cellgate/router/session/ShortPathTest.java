@@ -134,6 +134,11 @@ class ShortPathTest extends SessionFixture {
   }
 
   @Test
+  void constantOfAnEmptyTableHasNoRow() throws SQLException {
+    assertThat(queryRows(client, "SELECT (SELECT 1) FROM information_schema.TRIGGERS")).isEmpty();
+  }
+
+  @Test
   void hintRaisesTheCut() throws SQLException {
     execute(connection, INCREMENT);
     String token = queryRow(connection, "SELECT @@position_token");

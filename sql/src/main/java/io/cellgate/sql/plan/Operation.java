@@ -86,8 +86,9 @@ public sealed interface Operation {
      */
     public boolean selectsShortValues() {
       if (inlineRows == null
-          || inlineRows.size() != 1
           || program.scans().size() != 1
+          // Only the one row of a SELECT without FROM has no columns.
+          || !route.table().columns().isEmpty()
           || !(program.rowOutput() instanceof Projection)
           || having != null
           || limit != null
