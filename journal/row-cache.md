@@ -70,6 +70,11 @@ A replica whose point reads have missed 32 times now scans its rows into the cac
 
 A scanned row cost about 1.5 µs, and a first read by key about 100. Reading ahead from each missed key was rejected on paper: it needs no size estimate, but on large data it fills the cache with neighbors.
 
+## When the data exceeds the cache
+
+With uniform keys and a cache of 120 MiB, 88% of the point reads missed. In one profile, RocksDB's reads on other threads were 15% of the node's samples, parking and waking those threads 5%, and the search on the loop still 5.6%.
+The likely reason for the last is that each `INSERT` proves its key absent from a filter, which counts as a hit. Starting the load before the program runs would avoid one exception per miss, but those are only 1 to 2%.
+
 ## Tests
 
 `RowCacheTest` and `RowPreloaderTest` are new. The simulator's row cache shrank to 1 KiB, because with written rows in a large one, no point read would reach the simulated disk.

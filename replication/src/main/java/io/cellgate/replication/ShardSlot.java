@@ -26,7 +26,7 @@ public final class ShardSlot {
 
   /** Consumes the promise of the primary of {@code term}. */
   interface PromiseConsumer {
-    void acceptPromise(long term, ClosedPosition closed, long nextBatchTime);
+    void acceptPromise(long term, ClosedPosition closed);
   }
 
   private Role role = Role.UNKNOWN;
@@ -37,7 +37,7 @@ public final class ShardSlot {
   private long lastIndex;
   private long lastPosition;
 
-  /** The term of the newest promise if consensus has not received it, or 0. */
+  /** The term of a promise after an unapplied entry, until consensus has received it, or 0. */
   private long promiseTerm;
 
   private long promiseIndex;
@@ -47,6 +47,7 @@ public final class ShardSlot {
 
   private long appliedIndex;
   private long appliedPosition;
+  private long closedIndex;
   private long closedPosition;
   private long firstInDoubtPosition = Long.MAX_VALUE;
   private long awaitedPosition = Long.MAX_VALUE;
@@ -88,34 +89,38 @@ public final class ShardSlot {
     return role == Role.FOLLOWER && term == primaryTerm && index >= lastIndex;
   }
 
-  /** Notes the arrival of {@code position} in a batch, and returns when to expect the next one. */
-  public long recordBatch(long position, long now) {
+  /** Notes the arrival of {@code position} in a batch. */
+  public void recordBatch(long position, long now) {
     long advanceNanos = position - lastBatchPosition;
     lastBatchPosition = position;
     if (advanceNanos > 0 && advanceNanos <= MAX_BATCH_AGE_NANOS) {
       nextBatchTime = now + MAX_BATCH_AGE_NANOS;
     }
+  }
+
+  /** Returns a time before which the next batch is expected, so that no request is needed. */
+  long getNextBatchTime() {
     return nextBatchTime;
   }
 
   /**
-   * Stores a promise of the present term that no entry of the log can refute, and returns whether
-   * it has raised the closed position. The listener runs only if a read waits for that.
+   * Takes a promise of the present term that no entry of the log can refute, and returns whether it
+   * has raised the closed position. The listener runs only if a read waits for that.
    */
   public boolean storePromise(ClosedPosition promise) {
-    long index = promise.index();
-    long position = promise.position();
-    if (promiseTerm == term && position <= promisePosition) {
-      return false;
+    if (raiseClosedPosition(promise.index(), promise.position())) {
+      if (promise.position() >= awaitedPosition) {
+        notifyProgress();
+      }
+      return true;
     }
-    promiseTerm = term;
-    promiseIndex = index;
-    promisePosition = position;
-    boolean isRaised = raiseClosedPosition(index, position);
-    if (isRaised && position >= awaitedPosition) {
-      notifyProgress();
+    if (promise.position()
+        > Math.max(getClosedPosition(), promiseTerm == 0 ? 0 : promisePosition)) {
+      promiseTerm = term;
+      promiseIndex = promise.index();
+      promisePosition = promise.position();
     }
-    return isRaised;
+    return false;
   }
 
   /** Passes a stored promise to {@code consumer}, once. */
@@ -123,8 +128,7 @@ public final class ShardSlot {
     long takenTerm = promiseTerm;
     if (takenTerm != 0) {
       promiseTerm = 0;
-      consumer.acceptPromise(
-          takenTerm, new ClosedPosition(promiseIndex, promisePosition), nextBatchTime);
+      consumer.acceptPromise(takenTerm, new ClosedPosition(promiseIndex, promisePosition));
     }
   }
 
@@ -155,6 +159,7 @@ public final class ShardSlot {
     if (index > appliedIndex || position <= getClosedPosition()) {
       return false;
     }
+    closedIndex = index;
     closedPosition = position;
     return true;
   }
@@ -162,6 +167,11 @@ public final class ShardSlot {
   /** Returns a position at or below which every entry of the shard is applied. */
   public long getClosedPosition() {
     return Math.max(appliedPosition, closedPosition);
+  }
+
+  /** Returns the promise that last raised the closed position. */
+  public ClosedPosition getAppliedPromise() {
+    return new ClosedPosition(closedIndex, closedPosition);
   }
 
   /** Returns the highest cut in which nothing is in doubt on this shard. */
@@ -174,9 +184,13 @@ public final class ShardSlot {
     return Math.max(lastPosition, Math.max(closedPosition, lastBatchPosition));
   }
 
-  /** Sets the lowest closed position that a read waits for, or the maximum. */
+  /** Sets the lowest closed position that a read waits for. The maximum means that none waits. */
   public void setAwaitedPosition(long position) {
     awaitedPosition = position;
+  }
+
+  public boolean hasWaitingRead() {
+    return awaitedPosition != Long.MAX_VALUE;
   }
 
   public long getAwaitedPosition() {

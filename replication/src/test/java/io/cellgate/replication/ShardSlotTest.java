@@ -37,8 +37,8 @@ final class ShardSlotTest {
     assertThat(slot.getClosedPosition()).isEqualTo(LAST.position());
 
     List<ClosedPosition> taken = new ArrayList<>();
-    slot.takePromise((_, closed, _) -> taken.add(closed));
-    slot.takePromise((_, closed, _) -> taken.add(closed));
+    slot.takePromise((_, closed) -> taken.add(closed));
+    slot.takePromise((_, closed) -> taken.add(closed));
     assertThat(taken).containsExactly(promise);
   }
 

@@ -341,6 +341,10 @@ public final class RetainedSnapshots {
     trackNamedCuts();
   }
 
+  boolean isEmpty() {
+    return cuts.isEmpty();
+  }
+
   boolean hasCut(long snapshotId) {
     return cuts.containsKey(snapshotId);
   }

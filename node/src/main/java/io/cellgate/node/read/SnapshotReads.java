@@ -112,6 +112,11 @@ public final class SnapshotReads {
     }
   }
 
+  /** Returns whether this replica has no cut to hold, receive or watch. */
+  public boolean isIdle() {
+    return hasCaughtUp && cuts.isEmpty() && receiver.findStatus().isEmpty() && holders.isIdle();
+  }
+
   /**
    * Returns whether the learner of that configuration has the cuts of the replica that it replaces.
    */

@@ -24,6 +24,12 @@ public final class LoggedOutcomeMemory {
   private final Deque<Sample> samples = new ArrayDeque<>();
   private long oldAddedCount;
 
+  /** Every applied entry records the usage, which changes only with these. */
+  private long lastAddedCount = -1;
+
+  private int lastTotalCount;
+  private long nextChangeNanoTime;
+
   public LoggedOutcomeMemory(
       MemoryBudget.Account recent, MemoryBudget.Account total, long retentionNanos) {
     this.recent = recent;
@@ -34,6 +40,14 @@ public final class LoggedOutcomeMemory {
 
   public void recordUsage(OutcomeTable outcomes, long nanoTime) {
     long addedCount = outcomes.getAddedLoggedCount();
+    int totalCount = outcomes.getLogged().size();
+    if (addedCount == lastAddedCount
+        && totalCount == lastTotalCount
+        && nanoTime - nextChangeNanoTime < 0) {
+      return;
+    }
+    lastAddedCount = addedCount;
+    lastTotalCount = totalCount;
     if (!samples.isEmpty() && addedCount < samples.getLast().addedCount()) {
       // A state transfer has replaced the table.
       samples.clear();
@@ -45,7 +59,12 @@ public final class LoggedOutcomeMemory {
     while (!samples.isEmpty() && nanoTime - samples.getFirst().nanoTime() >= lifetimeNanos) {
       oldAddedCount = samples.removeFirst().addedCount();
     }
-    int totalCount = outcomes.getLogged().size();
+    nextChangeNanoTime =
+        samples.isEmpty()
+            ? nanoTime
+            : Math.min(
+                samples.getLast().nanoTime() + SAMPLE_INTERVAL_NANOS,
+                samples.getFirst().nanoTime() + lifetimeNanos);
     recent.setUsedBytes(Math.clamp(addedCount - oldAddedCount, 0, totalCount) * OUTCOME_BYTES);
     total.setUsedBytes(totalCount * OUTCOME_BYTES);
   }

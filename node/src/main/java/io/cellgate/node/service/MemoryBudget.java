@@ -24,6 +24,11 @@ public final class MemoryBudget {
     return accountCount;
   }
 
+  /** Returns whether all accounts exceed {@code factor} times the capacity. */
+  public boolean isExceeded(double factor) {
+    return usedBytes.get() > (long) (capacityBytes * factor);
+  }
+
   public Account openAccount() {
     accountCount++;
     return new Account();

@@ -6,6 +6,7 @@ import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,10 +94,11 @@ final class SingleShardOutcomes {
   }
 
   private byte[] getOutput(long position) {
-    return outputs.reversed().stream()
-        .filter(run -> run.firstPosition() <= position)
-        .findFirst()
-        .orElseThrow()
-        .output();
+    Iterator<OutputRun> runs = outputs.descendingIterator();
+    OutputRun run = runs.next();
+    while (run.firstPosition() > position) {
+      run = runs.next();
+    }
+    return run.output();
   }
 }

@@ -26,6 +26,11 @@ public interface ConsensusHost {
     return false;
   }
 
+  /** Returns a time before which a batch of closed positions is expected, without any request. */
+  default long getNextBatchTime() {
+    return Long.MIN_VALUE;
+  }
+
   /** Returns whether the node closes the positions of its idle primaries, in its own messages. */
   default boolean closesIdleShards() {
     return false;

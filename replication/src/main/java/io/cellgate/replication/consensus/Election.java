@@ -325,7 +325,10 @@ final class Election {
   }
 
   void recordRecoveryState(int peer, RecoveryState recoveryState) {
-    reportedRecoveryStates.put(peer, recoveryState);
+    // Each acknowledgement repeats it, and a store would dirty a card for the collector.
+    if (reportedRecoveryStates.get(peer) != recoveryState) {
+      reportedRecoveryStates.put(peer, recoveryState);
+    }
   }
 
   void onVoteResponse(int voter, VoteResponse response, long now) {

@@ -205,8 +205,8 @@ final class ConsensusTest {
     receiveLog(2, 1, 0, createProof(1), 2);
     node.syncLog();
 
-    node.consensus.onClosedPosition(1, new ClosedPosition(1, 900), node.nanoTime());
-    node.consensus.onClosedPosition(2, new ClosedPosition(1, 500), node.nanoTime());
+    node.consensus.onClosedPosition(1, new ClosedPosition(1, 900));
+    node.consensus.onClosedPosition(2, new ClosedPosition(1, 500));
 
     assertThat(node.replica.getClosedPosition().position()).isEqualTo(500);
   }

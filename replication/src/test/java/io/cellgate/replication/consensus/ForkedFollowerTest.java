@@ -71,7 +71,7 @@ final class ForkedFollowerTest {
   @Test
   void ignoresAClosedPositionThatItsOwnEntryRefutes() {
     receiveAndSync(createAppend(1, EntryId.NONE, FIRST, 1, 0, null));
-    node.consensus.onClosedPosition(1, new ClosedPosition(1, 25), node.nanoTime());
+    node.consensus.onClosedPosition(1, new ClosedPosition(1, 25));
     assertThat(node.replica.getClosedPosition().position()).isLessThan(FIRST.get(1).position());
   }
 

@@ -86,6 +86,11 @@ final class ObservedLog implements ReplicatedLog {
     return log.tryHoldUntilCycle(task);
   }
 
+  private void checkSlot() {
+    SlotMatchesLog.checkSlot(nodeId, slot, log);
+    check.recordClosedPosition(nodeId, slot.getAppliedPromise());
+  }
+
   @Override
   public boolean prefetchEntry(long index) {
     return log.prefetchEntry(index);
@@ -113,7 +118,7 @@ final class ObservedLog implements ReplicatedLog {
     if (entry == null) {
       return null;
     }
-    SlotMatchesLog.checkSlot(nodeId, slot, log);
+    checkSlot();
     List<byte[]> payloads = fragments.add(payload);
     if (payloads != null && payloads.size() > 1) {
       fragmentListener.onCommand(entry.position(), Fragments.join(payloads));
@@ -146,7 +151,7 @@ final class ObservedLog implements ReplicatedLog {
 
   @Override
   public boolean canServeReads() {
-    SlotMatchesLog.checkSlot(nodeId, slot, log);
+    checkSlot();
     return log.canServeReads();
   }
 
