@@ -38,6 +38,7 @@ public final class NodeClient implements AutoCloseable {
   private final PositionClock clock;
   private final Map<String, NodeLink> links = new HashMap<>();
   private final AtomicBoolean isRefreshRunning = new AtomicBoolean();
+  private final PageTimes pageTimes = new PageTimes();
   private volatile Topology topology;
   private long nextRefreshNanoTime = System.nanoTime();
   private volatile @Nullable Throwable failure;
@@ -59,6 +60,10 @@ public final class NodeClient implements AutoCloseable {
       nextRefreshNanoTime = System.nanoTime() + REFRESH_INTERVAL_NANOS;
     }
     return topology;
+  }
+
+  PageTimes getPageTimes() {
+    return pageTimes;
   }
 
   public Topology getTopology() {

@@ -18,6 +18,7 @@ import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.SnapshotRequest;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -42,7 +43,7 @@ public final class ShardReader {
   /**
    * How to choose among the holders.
    *
-   * @param site whose holder is tried first, or null for any
+   * @param site whose holder is tried first. With null, a slow holder is left for a faster one
    * @param lowPriority whether pages yield to foreground requests
    * @param timeout how long a page may take while no holder serves it
    */
@@ -60,6 +61,11 @@ public final class ShardReader {
   /** A replica of the policy's site that has just reported that it can serve, or -1. */
   private final AtomicInteger availableLocalIndex = new AtomicInteger(-1);
 
+  private final List<String> holderIds;
+
+  /** When each replica last refused a page. It is then no substitute for a slow one. */
+  private final Map<ReplicaSpec, Long> refusalNanoTimes = new HashMap<>();
+
   private long lastProbeNanoTime = System.nanoTime();
   private volatile int replicaIndex;
 
@@ -73,6 +79,7 @@ public final class ShardReader {
     this.snapshotId = cut.snapshotId();
     this.shard = shard;
     this.policy = policy;
+    this.holderIds = cut.shards().get(shard).holderIds();
     this.replicas = new CopyOnWriteArrayList<>(cut.rankReplicas(client.getTopology(), shard));
     int localIndex = replicas.stream().map(ReplicaSpec::site).toList().indexOf(policy.site());
     this.replicaIndex = Math.max(localIndex, 0);
@@ -95,6 +102,7 @@ public final class ShardReader {
       Reply reply = firstReply.join();
       for (int attemptCount = 1; !(reply instanceof Reply.Rows); attemptCount++) {
         failures.put(replicas.get(replicaIndex).id(), reply);
+        refusalNanoTimes.put(replicas.get(replicaIndex), System.nanoTime());
         long elapsedNanos = System.nanoTime() - startNanoTime;
         if (failures.size() == replicas.size()
             && failures.values().stream().noneMatch(ShardReader::isOverloaded)) {
@@ -115,8 +123,23 @@ public final class ShardReader {
   public PendingPage requestPage(ShardRequest work) {
     if (policy.site() != null && !replicas.get(replicaIndex).site().equals(policy.site())) {
       returnToSite();
+    } else if (policy.site() == null) {
+      leaveSlowHolder();
     }
     return new PendingPage(work);
+  }
+
+  private void leaveSlowHolder() {
+    long now = System.nanoTime();
+    refusalNanoTimes.values().removeIf(nanoTime -> now - nanoTime > PageTimes.MAX_AGE_NANOS);
+    List<ReplicaSpec> holders =
+        replicas.stream()
+            .filter(replica ->
+                holderIds.contains(replica.id()) && !refusalNanoTimes.containsKey(replica))
+            .toList();
+    replicaIndex =
+        replicas.indexOf(
+            client.getPageTimes().chooseHolder(replicas.get(replicaIndex), holders, now));
   }
 
   /** Probes in the background, so that an unreachable site delays no page. */
@@ -179,9 +202,18 @@ public final class ShardReader {
   private CompletableFuture<Reply> sendRequest(ShardRequest work, boolean lowPriority) {
     SnapshotRequest.ScanSnapshot scan =
         new SnapshotRequest.ScanSnapshot(snapshotId, lowPriority, work);
-    return client.call(
-        replicas.get(replicaIndex),
-        sinceCut == null ? scan : new SnapshotRequest.ScanChanges(sinceCut.snapshotId(), scan));
+    ReplicaSpec replica = replicas.get(replicaIndex);
+    long startNanoTime = System.nanoTime();
+    return client
+        .call(
+            replica,
+            sinceCut == null ? scan : new SnapshotRequest.ScanChanges(sinceCut.snapshotId(), scan))
+        .whenComplete((reply, _) -> {
+          if (reply instanceof Reply.Rows) {
+            long now = System.nanoTime();
+            client.getPageTimes().recordPage(replica, now - startNanoTime, now);
+          }
+        });
   }
 
   private void requireRetryable(Reply reply, Map<String, Reply> failures, long elapsedNanos) {
