@@ -55,6 +55,16 @@ A quiet 32-core machine then ran the mix at 180,000 reads/s on 2,000,000 buyers,
 
 Relative to the routers, the loops fell from 0.59 to 0.51 and then 0.45. The cycle of 8 ms is not used, because a write waits for it about four times, and took 17 ms longer.
 
+## What remains
+
+The goal was half of a node's CPU per read of the mix. The loops' cores fell by 27% in the table above, and by a quarter relative to the routers, so it is not met. These were not built, and the estimates come from one profile:
+
+| Change | Estimated gain | Obstacle |
+|---|---|---|
+| A direct path for single-row writes | 3% of a node; all statements are 7 to 10% | It would duplicate the locking of the general path |
+| Versions in a byte ring instead of objects | 6% | Each reader of `VersionStore` holds its objects |
+| A young generation of 64 MiB | The collector used 0.04 cores instead of 0.06 | One run, within the noise |
+
 ## Tests
 
 `OversizedTransactionScenarioTest` passed only if no maintenance run fell into one of its pauses, which depended on the phase of a timer. It now waits for the run that measures the transaction, with the same assertions.
