@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param seconds since a command last started or ended
  * @param statementText null if the connection is idle
  */
-record ConnectionStatus(
+public record ConnectionStatus(
     long id,
     String user,
     String host,

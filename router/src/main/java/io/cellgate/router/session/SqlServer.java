@@ -17,6 +17,7 @@ import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
+import io.cellgate.sql.metadata.ActivityTable;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.PeerLiveness;
@@ -33,6 +34,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +112,16 @@ public final class SqlServer implements AutoCloseable {
   public List<ConsumerStatus> listBinlogConsumers() {
     BinlogSource binlog = server.binlog;
     return binlog == null ? List.of() : binlog.listConsumers();
+  }
+
+  /** Blocks, so it is not for an event loop. */
+  public RouterActivity readActivity(Set<ActivityTable> tables) {
+    CompletableFuture<List<RouterActivity>> loops = new CompletableFuture<>();
+    server.visitLoops(
+        loop -> List.of(RouterActivity.readLoop(loop, tables)),
+        server.loops.getFirst(),
+        Callback.of(loops::complete, loops::completeExceptionally));
+    return RouterActivity.mergeLoops(loops.join());
   }
 
   public Catalog getCatalog() {

@@ -267,6 +267,10 @@ final class StatementDispatcher {
           commitAndRun(
               () -> authorizeDdl(template, ddl, () -> createStagedTable(template, parameters)));
       case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(template, ddl));
+      case Select select
+          when !MetadataQueries.listActivityTables(select, template.getDatabase()).isEmpty() ->
+          ActivityQuery.start(
+              template, state, responder, rewritten -> queries.run(rewritten, parameters));
       case Statement query when MetadataQueries.showsCounters(query, template.getDatabase()) ->
           queries.runWithCounters(template, parameters);
       case ShowStatement show when show.subject() == ShowStatement.Subject.DATABASES ->

@@ -99,7 +99,6 @@ final class StatusQueries {
   }
 
   static Select showProcessList(List<ConnectionStatus> connections, boolean isFull) {
-    int maxTextLength = isFull ? Integer.MAX_VALUE : 100;
     List<InlineColumn> columns =
         List.of(
             createIntegerColumn("Id"),
@@ -110,21 +109,24 @@ final class StatusQueries {
             createIntegerColumn("Time"),
             createTextColumn("State"),
             createTextColumn("Info"));
-    List<List<Literal>> rows = new ArrayList<>();
-    for (ConnectionStatus status : connections) {
-      String text = status.statementText();
-      rows.add(
-          createRow(
-              status.id(),
-              status.user(),
-              status.host(),
-              status.database(),
-              text == null ? "Sleep" : "Query",
-              status.seconds(),
-              status.isInTransaction() ? "in transaction" : "",
-              text == null ? null : text.substring(0, Math.min(text.length(), maxTextLength))));
-    }
-    return selectRows(columns, rows, null);
+    return selectRows(
+        columns,
+        connections.stream().map(status -> createRow(describeConnection(status, isFull))).toList(),
+        null);
+  }
+
+  static @Nullable Object[] describeConnection(ConnectionStatus status, boolean isFull) {
+    String text = status.statementText();
+    return new @Nullable Object[] {
+      status.id(),
+      status.user(),
+      status.host(),
+      status.database(),
+      text == null ? "Sleep" : "Query",
+      status.seconds(),
+      status.isInTransaction() ? "in transaction" : "",
+      text == null || isFull ? text : text.substring(0, Math.min(text.length(), 100))
+    };
   }
 
   static Select showDigests(SessionStatement.ShowDigests show, List<DigestTable.Row> loopRows) {
@@ -136,17 +138,21 @@ final class StatusQueries {
             .toList();
     List<List<Literal>> rows =
         DigestTable.mergeRows(loopRows).stream()
-            .map(row ->
-                createRow(
-                    row.digest().database(),
-                    row.digest().text(),
-                    row.count(),
-                    row.errorCount(),
-                    NANOSECONDS.toMicros(row.totalNanos()),
-                    NANOSECONDS.toMicros(row.totalNanos() / row.count()),
-                    NANOSECONDS.toMicros(row.maxNanos())))
+            .map(row -> createRow(describeDigest(row)))
             .toList();
     return selectRows(columns, rows, show.where());
+  }
+
+  static @Nullable Object[] describeDigest(DigestTable.Row row) {
+    return new @Nullable Object[] {
+      row.digest().database(),
+      row.digest().text(),
+      row.count(),
+      row.errorCount(),
+      NANOSECONDS.toMicros(row.totalNanos()),
+      NANOSECONDS.toMicros(row.totalNanos() / row.count()),
+      NANOSECONDS.toMicros(row.maxNanos())
+    };
   }
 
   static Select showCut(long position, String token, List<Long> logIndexes) {

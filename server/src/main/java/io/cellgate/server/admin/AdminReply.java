@@ -1,5 +1,6 @@
 package io.cellgate.server.admin;
 
+import io.cellgate.router.session.RouterActivity;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -11,19 +12,21 @@ import org.jspecify.annotations.Nullable;
  * @param error why it failed, or empty
  * @param placementDigest that of the process's placement map
  * @param conflictsById the answer to {@link AdminRequest.CompareHistories}
+ * @param activity the answer to {@link AdminRequest.ReadActivity}
  */
 public record AdminReply(
     @Nullable ProcessStatus status,
     String error,
     long placementDigest,
     @Nullable PlacementReport placement,
-    @Nullable Map<String, Boolean> conflictsById) {
+    @Nullable Map<String, Boolean> conflictsById,
+    @Nullable RouterActivity activity) {
   public AdminReply(
       @Nullable ProcessStatus status,
       String error,
       long placementDigest,
       @Nullable PlacementReport placement) {
-    this(status, error, placementDigest, placement, null);
+    this(status, error, placementDigest, placement, null, null);
   }
 
   public AdminReply(@Nullable ProcessStatus status, String error) {

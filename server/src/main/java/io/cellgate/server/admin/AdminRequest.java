@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.cellgate.replication.EntryId;
 import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.PlacementMap;
+import io.cellgate.sql.metadata.ActivityTable;
 import io.cellgate.transport.netty.ClusterGeneration;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(AdminRequest.GetStatus.class),
   @JsonSubTypes.Type(AdminRequest.ConfirmCatalog.class),
+  @JsonSubTypes.Type(AdminRequest.ReadActivity.class),
   @JsonSubTypes.Type(AdminRequest.SyncPlacement.class),
   @JsonSubTypes.Type(AdminRequest.StartMoves.class),
   @JsonSubTypes.Type(AdminRequest.DeleteReplicas.class),
@@ -51,6 +53,9 @@ public sealed interface AdminRequest {
 
   /** Fails, and starts a read at {@code position}, unless the router has {@code generation}. */
   record ConfirmCatalog(long generation, long position) implements FromAnyMember {}
+
+  /** A router's reply has its activity instead of a status. Needs cluster version 9. */
+  record ReadActivity(Set<ActivityTable> tables) implements FromAnyMember {}
 
   /**
    * Merges {@code updates}. The reply has a {@link PlacementReport} instead of a status. {@code

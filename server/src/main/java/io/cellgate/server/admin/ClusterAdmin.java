@@ -6,10 +6,12 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.ShardConfiguration.MoveKind;
+import io.cellgate.router.session.RouterActivity;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.sql.metadata.ActivityTable;
 import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.InjectedLinks.SiteLink;
 import io.cellgate.transport.netty.Peer;
@@ -18,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -113,6 +116,17 @@ public final class ClusterAdmin implements AutoCloseable {
       Collection<String> ids, AdminRequest request, long placementDigest) {
     return client.sendRequest(ids, request).values().stream()
         .allMatch(reply -> reply.status() != null && reply.placementDigest() == placementDigest);
+  }
+
+  /** Returns each router's activity, which is empty if it does not answer. */
+  public Map<String, Optional<RouterActivity>> collectActivity(Set<ActivityTable> tables) {
+    Map<String, Optional<RouterActivity>> activities = new LinkedHashMap<>();
+    client
+        .sendRequest(
+            getConfig().getRouters().stream().map(ProcessConfig::id).toList(),
+            new AdminRequest.ReadActivity(tables))
+        .forEach((id, reply) -> activities.put(id, Optional.ofNullable(reply.activity())));
+    return activities;
   }
 
   /** Returns the status of those of {@code ids} that answer. */

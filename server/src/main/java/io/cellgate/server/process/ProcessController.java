@@ -119,6 +119,13 @@ final class ProcessController {
           throw new CommandException("this process lacks catalog generation " + generation);
         }
       }
+      case AdminRequest.ReadActivity read -> {
+        if (!(server instanceof RouterServer router)) {
+          throw new CommandException("only a router has connections and statements");
+        }
+        return new AdminReply(
+            null, "", 0, null, null, router.sqlServer().readActivity(read.tables()));
+      }
       case AdminRequest.SyncPlacement sync -> {
         if (!peerId.equals(Credentials.OPERATOR_ID) && !peerId.equals(context.process().id())) {
           agent.recordSync();
@@ -140,7 +147,8 @@ final class ProcessController {
             "",
             context.placement().getView().getDigest(),
             null,
-            requireNode().placement().compareHistories(histories));
+            requireNode().placement().compareHistories(histories),
+            null);
       }
       case AdminRequest.SetResizeLock lock -> resizeGrant.executeRequest(lock);
       case AdminRequest.Repair _ -> agent.requestRepair();

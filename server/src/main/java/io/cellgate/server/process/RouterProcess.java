@@ -7,6 +7,7 @@ import io.cellgate.router.client.RoutedCluster;
 import io.cellgate.router.cluster.PrimaryProbe;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.session.ClientGate;
+import io.cellgate.router.session.RouterActivity;
 import io.cellgate.router.session.RouterLinks;
 import io.cellgate.router.session.RouterMemory;
 import io.cellgate.router.session.RouterPeers;
@@ -21,6 +22,7 @@ import io.cellgate.server.admin.PlacementView;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.sql.metadata.ActivityTable;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.multiplex.Multiplexer;
 import io.cellgate.transport.netty.EventLoops;
@@ -36,6 +38,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -171,18 +175,26 @@ public final class RouterProcess {
   }
 
   private static RouterPeers createPeers(ProcessContext context, ClusterAdmin admin) {
-    return (generation, position) -> {
-      ClusterConfig config = context.getCurrentConfig();
-      List<String> ids =
-          config.getRouters().stream()
-              .map(ProcessConfig::id)
-              .filter(id -> !id.equals(context.process().id()))
-              .toList();
-      // A router with another placement may know of a router that this one does not.
-      return admin.isConfirmedByAll(
-          ids,
-          new AdminRequest.ConfirmCatalog(generation, position),
-          config.getPlacementMap().computeDigest());
+    return new RouterPeers() {
+      @Override
+      public Map<String, Optional<RouterActivity>> collectActivity(Set<ActivityTable> tables) {
+        return admin.collectActivity(tables);
+      }
+
+      @Override
+      public boolean confirmCatalog(long generation, long position) {
+        ClusterConfig config = context.getCurrentConfig();
+        List<String> ids =
+            config.getRouters().stream()
+                .map(ProcessConfig::id)
+                .filter(id -> !id.equals(context.process().id()))
+                .toList();
+        // A router with another placement may know of a router that this one does not.
+        return admin.isConfirmedByAll(
+            ids,
+            new AdminRequest.ConfirmCatalog(generation, position),
+            config.getPlacementMap().computeDigest());
+      }
     };
   }
 

@@ -168,7 +168,7 @@ final class FakeCluster implements AdminTransport {
         Map<String, Boolean> conflictsById =
             histories.stream()
                 .collect(Collectors.toMap(history -> history.replica().id(), _ -> false));
-        return new AdminReply(null, "", 0, null, conflictsById);
+        return new AdminReply(null, "", 0, null, conflictsById, null);
       }
       case AdminRequest.StartMoves(var proposals) ->
           proposals.stream()

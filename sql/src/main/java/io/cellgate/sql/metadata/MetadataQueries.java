@@ -1,5 +1,6 @@
 package io.cellgate.sql.metadata;
 
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.ShowStatement;
@@ -9,8 +10,11 @@ import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.schema.TableDefinition;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -92,14 +96,57 @@ public final class MetadataQueries {
     if (select.from() == null) {
       return select;
     }
-    TableSource from = replaceTables(select.from(), catalog, currentDatabase);
+    // Only a PREPARE leaves an ActivityTable here, and needs no rows.
+    TableSource from =
+        replaceTables(
+            select.from(),
+            currentDatabase,
+            table -> {
+              ActivityTable activity = ActivityTable.findTable(table.name().name());
+              return activity == null
+                  ? readTable(table.name().name(), getAlias(table), catalog)
+                  : activity.createSource(getAlias(table), List.of());
+            });
     // Dump tools and drivers filter the tables of features that we lack by columns and functions
     // that we lack too. A filter on no rows has no effect.
     return select.withFrom(from, isEmpty(from) ? null : select.where());
   }
 
+  /** Returns those that {@code select} names in its own FROM. */
+  public static Set<ActivityTable> listActivityTables(
+      Select select, @Nullable String currentDatabase) {
+    Set<ActivityTable> tables = EnumSet.allOf(ActivityTable.class);
+    tables.removeIf(table -> !readsTable(table.name(), select.from(), currentDatabase));
+    return tables;
+  }
+
+  /** Replaces the tables of {@link #listActivityTables} by their rows. */
+  public static Select insertActivity(
+      Select select,
+      @Nullable String currentDatabase,
+      Function<ActivityTable, List<@Nullable Object[]>> listRows) {
+    TableSource from =
+        replaceTables(
+            Objects.requireNonNull(select.from()),
+            currentDatabase,
+            table -> {
+              ActivityTable activity = ActivityTable.findTable(table.name().name());
+              return activity == null
+                  ? table
+                  : activity.createSource(getAlias(table), listRows.apply(activity));
+            });
+    return select.withFrom(from, select.where());
+  }
+
+  private static String getAlias(TableSource.Table table) {
+    return Objects.requireNonNullElse(table.alias(), table.name().name());
+  }
+
   /** Returns the rows of a table of information_schema. */
   public static TableSource.Inline readTable(String name, String alias, Catalog catalog) {
+    if (ActivityTable.findTable(name) != null) {
+      throw SqlError.unsupported(name + " anywhere but in the FROM of the outermost SELECT");
+    }
     return InformationSchema.createTable(name, catalog).toInline(alias);
   }
 
@@ -139,18 +186,17 @@ public final class MetadataQueries {
   }
 
   private static TableSource replaceTables(
-      TableSource source, Catalog catalog, @Nullable String currentDatabase) {
+      TableSource source,
+      @Nullable String currentDatabase,
+      Function<TableSource.Table, TableSource> replace) {
     return switch (source) {
       case TableSource.Table table when isInInformationSchema(table.name(), currentDatabase) ->
-          readTable(
-              table.name().name(),
-              Objects.requireNonNullElse(table.alias(), table.name().name()),
-              catalog);
+          replace.apply(table);
       case TableSource.Join join ->
           new TableSource.Join(
               join.type(),
-              replaceTables(join.left(), catalog, currentDatabase),
-              replaceTables(join.right(), catalog, currentDatabase),
+              replaceTables(join.left(), currentDatabase, replace),
+              replaceTables(join.right(), currentDatabase, replace),
               join.condition(),
               join.usingColumns(),
               join.natural());
