@@ -65,6 +65,7 @@ A round waited for every process. A host without power fails a request only afte
 | `SpareVoterTest` | Eight faults on each of four replicas, and nine pairs of a host and a site: at most 3 s without a write, the original voters at the end, and no copy |
 | `SpareSchedulerTest`: the production controller, 1,286 fake processes and a fake clock | All spares vote within 15 s, also if the controller was in the lost site, and within 70 s of the loss of one host. The fake assumes 100 ms for a round trip, 0.5 ms for each request, and 2 s for a promotion |
 | `RandomFaultsTest.keepsInvariantsAndRecoversWithSpares`, and the simulator's new fault `SPARE_VOTER` | Spares, returns and abandonments beside the other faults. A new invariant requires each commit to be synced in two sites |
+| 35,000 seeds of the cluster simulator, before the primary site and the lock changes | Nine failed. One found a bug: a returning voter with a gap took itself for a removed spare, and deferred filling the gap. In two, a session had no answer after 30 s. The messages of the other six were lost, so their kind is unknown |
 | `SpareVoterIT` | Real processes lose a site and then a host with its rollback-detection record, beside an export and writes. The spares have gaps, no acknowledged write is missing, and nothing is copied |
 
 ## Real processes

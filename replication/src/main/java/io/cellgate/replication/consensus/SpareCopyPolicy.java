@@ -29,7 +29,10 @@ final class SpareCopyPolicy {
   /** Returns whether this replica is a spare that needs no rows yet, or has been removed. */
   boolean isCopyDeferred(long now) {
     Membership membership = replica.getMembership();
-    if (!membership.isSpare(replica.index) && membership.findMemberIndex(replica.index) >= 0) {
+    // Version 0 is the topology's voters, which lack a replica that a spare has replaced.
+    boolean isRemoved =
+        membership.configuration.version() > 0 && membership.findMemberIndex(replica.index) < 0;
+    if (!membership.isSpare(replica.index) && !isRemoved) {
       return false;
     }
     if (replica.getCommitted().index() > lastCommitIndex

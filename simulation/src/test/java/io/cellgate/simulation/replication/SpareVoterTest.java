@@ -10,6 +10,7 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogRetention;
 import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.simulation.fault.GapFaults;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import java.util.List;
 import java.util.stream.Stream;
@@ -140,6 +141,30 @@ final class SpareVoterTest {
         .filter(replica -> !replica.hasProcess())
         .forEach(SimulatedReplica::start);
     assertReturnWithoutCopy();
+  }
+
+  /** Its log has no configuration, so it starts with the topology's voters, which lack it. */
+  @Test
+  void replacedVoterFillsItsOwnGapOnReturn() {
+    createShard(1, SimulatedShard.SMALL_OPTIONS);
+    SimulatedReplica replaced = shard.getReplica(1);
+    Cancellable blockedFilling = GapFaults.blockFilling(shard.network);
+    replaced.powerOff();
+    shard.runFor(10_000);
+    replaced.start();
+    shard.waitUntil("a gap", replaced::hasGap);
+    shard.runFor(1000);
+    replaced.powerOff();
+    blockedFilling.cancel();
+    shard.runFor(2000);
+    installSpare(1, 5);
+    shard.runFor(10_000);
+    shard.committedVoters.subList(0, shard.committedVoters.size() - 1).clear();
+
+    replaced.start();
+
+    assertThat(shard.waitUntil("the return", () -> controller.getCommitted().move() == null))
+        .isLessThan(15_000);
   }
 
   @Test
