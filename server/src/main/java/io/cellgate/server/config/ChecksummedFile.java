@@ -7,6 +7,7 @@ import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.server.CommandException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,8 +16,11 @@ import org.slf4j.LoggerFactory;
 /**
  * A record in a JSON file, with a version and a checksum, since most inverted bits leave valid
  * JSON. Version 1 has no checksum.
+ *
+ * @param migration adds the fields that earlier releases did not write; any other missing field
+ *     makes the file corrupted
  */
-public record ChecksummedFile<T>(Path path, Class<T> type) {
+public record ChecksummedFile<T>(Path path, Class<T> type, Consumer<ObjectNode> migration) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChecksummedFile.class);
   private static final int FORMAT_VERSION = 2;
 
@@ -25,6 +29,10 @@ public record ChecksummedFile<T>(Path path, Class<T> type) {
    * cluster version that exceeds its format version by this offset.
    */
   private static final int CLUSTER_VERSION_OFFSET = 5;
+
+  public ChecksummedFile(Path path, Class<T> type) {
+    this(path, type, _ -> {});
+  }
 
   /** Returns null if the file is missing or corrupted. */
   public @Nullable T read() {
@@ -87,6 +95,7 @@ public record ChecksummedFile<T>(Path path, Class<T> type) {
           "%s has version %d, expected at most %d: it was finalized at cluster version %d; start the newer release"
               .formatted(path, version, maxFormatVersion, version + CLUSTER_VERSION_OFFSET));
     }
+    migration.accept(fields);
     try {
       return Json.MAPPER
           .readerFor(type)

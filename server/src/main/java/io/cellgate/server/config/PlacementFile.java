@@ -1,5 +1,7 @@
 package io.cellgate.server.config;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +36,20 @@ public final class PlacementFile {
   }
 
   private static ChecksummedFile<Content> getFile(ClusterConfig config, String id) {
-    return new ChecksummedFile<>(getPath(config, id), Content.class);
+    return new ChecksummedFile<>(
+        getPath(config, id), Content.class, PlacementFile::addMissingFields);
+  }
+
+  /** Releases through 1750bcff wrote no {@code primary_site}, and no {@code kind} of a move. */
+  private static void addMissingFields(ObjectNode fields) {
+    if (fields.get("placement") instanceof ObjectNode placement) {
+      placement.putIfAbsent("primary_site", placement.nullNode());
+      for (JsonNode value : placement.findValues("move")) {
+        if (value instanceof ObjectNode move) {
+          move.putIfAbsent("kind", move.nullNode());
+        }
+      }
+    }
   }
 
   /** Loads the topology {@code file}, with what the processes on this machine have stored since. */

@@ -2,9 +2,12 @@ package io.cellgate.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +27,22 @@ class PlacementFileTest {
       Files.write(file, damaged);
       assertThat(PlacementFile.read(config, "node-a-0")).isIn(null, config.getPlacementMap());
     }
+  }
+
+  @Test
+  void readsAFileWithoutPrimarySiteAndMoveKind(@TempDir Path directory) throws IOException {
+    ClusterConfig config = TestConfigs.moveLastVoter(TestConfigs.createConfig(directory, 1), 1);
+    PlacementFile.write(config, "node-a-0");
+    Path file = config.getDataRoot().resolve("node-a-0/placement.json");
+    ObjectNode fields = Json.decode(Files.readAllBytes(file), ObjectNode.class);
+    for (String name : List.of("primary_site", "kind", "checksum")) {
+      fields.findParent(name).remove(name);
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(Json.encode(fields));
+    Files.write(file, Json.encode(fields.put("checksum", checksum.getValue())));
+
+    assertThat(PlacementFile.read(config, "node-a-0")).isEqualTo(config.getPlacementMap());
   }
 
   @Test
