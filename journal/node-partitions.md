@@ -75,3 +75,9 @@ So the nodes carried a third more than one loop could, on 6.6 cores, but paid 11
 each partition had its own copies of the decoded programs, and a serial phase went through the code of messages, polls, applies and reads eight times instead of once. The programs are now shared, and tasks run directly below half a core.
 
 In a profile of one saturated node at 36,000 reads/s, on a slower machine, 64% of the loop's time was in partitions. That bounds the gain at 1.9 times with four threads, and 2.3 with eight.
+
+## The question for many machines
+
+48 nodes and 18 routers spent 57 cores on 100,000 reads/s and 87 on 341,000. About 45 of those did not depend on the load. Do twelve nodes of 8 cores hold 400,000 reads/s and 25,000 writes/s, with TLS and 60 million buyers, on 45 cores?
+One machine cannot answer that: it has no tunnels, no hosts that lose their cores to a hypervisor, and too few cores for the generators. A phase waits for its slowest thread, so stolen time may cost it more than it costs one loop.
+`benchmarks/multi_host/run-step` runs each generator beside its router, and `host_table.py` prints the time of each host's threads.
