@@ -23,6 +23,22 @@ public final class HelperThreads implements PhaseExecutor {
   /** So phases end about 40 ms after their load. */
   private static final long MAX_EXCESS_NANOS = MILLISECONDS.toNanos(20);
 
+  /** On a host without idle cores, a phase must be up to this much longer to get a helper. */
+  private static final double MAX_PENALTY = 8;
+
+  /**
+   * Each phase that helpers have not shortened multiplies the penalty by this; others divide it.
+   */
+  private static final double PENALTY_STEP = 1.25;
+
+  /**
+   * Each phase that the penalty keeps from helpers divides it by this, so that they are retried.
+   */
+  private static final double PENALTY_DECAY = 1.002;
+
+  /** Helpers have shortened a phase that took at most this part of its time on one thread. */
+  private static final double MAX_SHORTENED_FRACTION = 0.9;
+
   private final int maxThreadCount;
   private final long minThreadNanos;
   private final Executor executor;
@@ -34,6 +50,7 @@ public final class HelperThreads implements PhaseExecutor {
 
   private long lastRecordNanoTime;
   private boolean usesPhases;
+  private double penalty = 1;
 
   /**
    * Starts no thread yet. One that has had no work for a minute ends.
@@ -76,18 +93,37 @@ public final class HelperThreads implements PhaseExecutor {
 
   @Override
   public int chooseThreadCount(int partitionCount, long expectedNanos) {
-    return Math.clamp(expectedNanos / minThreadNanos, 1, Math.min(partitionCount, maxThreadCount));
+    int maxCount = Math.min(partitionCount, maxThreadCount);
+    int threadCount = Math.clamp((long) (expectedNanos / penalty) / minThreadNanos, 1, maxCount);
+    if (threadCount < Math.min(expectedNanos / minThreadNanos, maxCount)) {
+      penalty = Math.max(1, penalty / PENALTY_DECAY);
+    }
+    return threadCount;
   }
 
   @Override
   public void runAll(List<Runnable> tasks, int threadCount) {
     phaseCount.increment();
+    long startNanoTime = System.nanoTime();
     Phase phase = new Phase(tasks);
     for (int index = 1; index < threadCount; index++) {
       executor.execute(() -> helperTaskCount.add(phase.runTasks()));
     }
-    phase.runTasks();
+    int ownTaskCount = phase.runTasks();
+    long ownNanos = System.nanoTime() - startNanoTime;
     phase.awaitEnd();
+    recordPhase(tasks.size(), ownTaskCount, ownNanos, System.nanoTime() - startNanoTime);
+  }
+
+  /**
+   * Compares {@code elapsedNanos} with what the caller would have needed alone. A helper that waits
+   * for a core either runs no task, or delays the end of the phase.
+   */
+  void recordPhase(int taskCount, int ownTaskCount, long ownNanos, long elapsedNanos) {
+    boolean isShortened =
+        elapsedNanos * ownTaskCount <= MAX_SHORTENED_FRACTION * ownNanos * taskCount;
+    penalty =
+        Math.clamp(isShortened ? penalty / PENALTY_STEP : penalty * PENALTY_STEP, 1, MAX_PENALTY);
   }
 
   private static final class Phase {

@@ -7,8 +7,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class HelperThreadsTest {
@@ -41,6 +44,22 @@ final class HelperThreadsTest {
     assertThat(recordSteadyWork(510)).isTrue();
     assertThat(recordSteadyWork(400)).isFalse();
     assertThat(recordSteadyWork(3000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 4000", "4, 9000"})
+  void helpersThatWakeLateOrStallAreUsedLessAndLaterRetried(int ownTaskCount, long elapsedNanos) {
+    for (int count = 0; count < 20; count++) {
+      helpers.recordPhase(8, ownTaskCount, /* ownNanos= */ 4000, elapsedNanos);
+    }
+    assertThat(helpers.chooseThreadCount(8, 15_000)).isEqualTo(1);
+    assertThat(helpers.chooseThreadCount(8, 40_000)).isEqualTo(4);
+
+    assertThat(IntStream.range(0, 1000).map(_ -> helpers.chooseThreadCount(8, 4000))).contains(2);
+    for (int count = 0; count < 10; count++) {
+      helpers.recordPhase(8, /* ownTaskCount= */ 4, /* ownNanos= */ 2000, /* elapsedNanos= */ 2200);
+    }
+    assertThat(helpers.chooseThreadCount(8, 2000)).isEqualTo(2);
   }
 
   @Test
