@@ -38,7 +38,7 @@ In a parallel phase the node's state is read-only, with three exceptions.
 |---|---|
 | `emitOutput`: runs at the end of the phase, in order | Messages, which `PartitionedNetwork` encodes in the phase; timers; the rollback-detection record, which so still precedes each acknowledgement |
 | `runExclusively`: runs after all outputs | The log's queue, poll requests, disk reads, reports, closed-position batches, the release of a permit, clock alarms |
-| `@ThreadSafe`: a lock or an atomic | Budgets and rate limits, which must answer at once. They stay node-wide, so no limit shrinks with the number of partitions |
+| `@ThreadSafe`: a lock or an atomic | Budgets and rate limits, which must answer at once. They stay node-wide. Only the row cache and the 65,536 queued reads are divided |
 
 A clock step that a replica finds in a parallel phase pauses that replica at once, and raises the node's alarm at the end of the phase. Every other replica checks the clocks before it acts, as it did before.
 A partition that is stuck stops the whole node, which then renews no lease.
@@ -52,7 +52,8 @@ No order of the partitions differs from real threads, as long as they keep those
 It does not see static fields, native memory, or a field that one partition changes and another only reads. `PartitionStressTest` and `NodeThreadsIT` run real threads.
 
 
-All 59 scenario classes that were run with two or three partitions and the detector passed. The fields that phases changed in them belong to about 100 classes, each of one replica or one partition.
+The scenario tests ran once with two or three partitions and the detector, which reported nothing. The fields that phases changed in the first 39 classes belong to about 90 classes, each of one replica or one partition.
+One test failed: it queues 60,000 reads on one replica, and a partition refuses what exceeds its part of the node's queue. The first version passed 3,000 seeds with partitions, and 300 more with the detector.
 
 ## Beside 1750bcff
 

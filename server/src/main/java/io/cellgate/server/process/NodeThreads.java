@@ -12,8 +12,8 @@ import io.cellgate.core.runtime.PartitionedLoop;
  * while its load needs that. See journal/node-partitions.md.
  */
 final class NodeThreads {
-  /** More would not help, since the sockets and the log have one thread. */
-  private static final int MAX_AUTOMATIC_COUNT = Integer.getInteger("cellgate.maxPartitions", 8);
+  /** More would gain little, since the sockets and the log have one thread. */
+  private static final int MAX_AUTOMATIC_COUNT = 8;
 
   /** Fewer replicas would load the partitions, and fill their row caches, too unevenly. */
   private static final int MIN_REPLICAS_PER_PARTITION = 4;
