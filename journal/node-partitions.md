@@ -77,6 +77,40 @@ each partition had its own copies of the decoded programs, and a serial phase we
 
 In a profile of one saturated node at 36,000 reads/s, on a slower machine, 64% of the loop's time was in partitions. That bounds the gain at 1.9 times with four threads, and 2.3 with eight.
 
+## On a host without idle cores
+
+Three nodes with one loop ran beside three with eight partitions, and then they changed roles. The whole cluster and its generator shared eight slow cores: 256 shards, 300,000 buyers, 25,000 reads/s.
+Cores are those of three loops and their helpers, for 12 s. Reads are those that the three nodes served in the whole run, and routers send more to faster nodes.
+
+| Build | Point read p50, ms | Cores: one loop; partitions | Thousands of reads: one loop; partitions | Parallel phases per node |
+|---|---|---|---|---|
+| Direct below half a core | 13.1 | 1.28; 1.25 | 380; 301 | 3,300 to 4,200 |
+| | 8.4 | 1.25; 1.27 | 383; 313 | 3,300 to 4,400 |
+| With the penalty | 4.4 | 1.23; 1.24 | 338; 331 | 1,900 to 2,700 |
+| | 2.9 | 1.16; 1.21 | 323; 314 | 1,200 to 2,100 |
+
+Tasks are timed by the wall clock, so waits for a core made a load of 0.4 cores look like more. Two thirds of the work ran in phases, whose helpers woke late or lost their cores, and the routers avoided those nodes.
+Now each phase that helpers have not shortened by a tenth raises the work that the next helper needs, up to eight times. The helpers' CPU fell from about 0.05 cores to 0.014 and less.
+The machine was also faster in the last two runs, as their medians show, so they do not prove that the penalty evened out the reads. After the load, both kinds of node used the same CPU, within 1%.
+
+Timing tasks by their CPU time would also avoid this. It costs a system call per task, and would leave a loop alone that loses a third of its time to the hypervisor while other cores are idle, as those of an earlier run on 48 machines did.
+
+## What limits it
+
+In a profile of one node in the first of those runs, half of the loop's and helpers' time was in partitions. The share should rise with the load, since much of the rest is per pass.
+
+| Outside the partitions | Share | What could move it |
+|---|---|---|
+| Writing to sockets; reading and polling them | 11%; 9% | Sockets on the loop's thread *during* a phase, with queues that change sides at its end |
+| Decoding and holding peers' messages and closed positions | 6% | Decoding in the partition |
+| The log | 4% | |
+| Change lists for the routers' caches | 2% | One task per partition |
+| Decoding and queueing requests | 2% | |
+| Waking helpers, and the end of phases | 3% | |
+
+Phases begin when partitions take half of the time. If they are only half of the loop's work, it is nearly saturated by then. `NettyEventLoop.getBusyNanos` would be the better signal; neither it nor another threshold was measured.
+The count of 8 and the 0.7 ms per thread were not tuned either.
+
 ## The question for many machines
 
 48 nodes and 18 routers spent 57 cores on 100,000 reads/s and 87 on 341,000. About 45 of those did not depend on the load. Do twelve nodes of 8 cores hold 400,000 reads/s and 25,000 writes/s, with TLS and 60 million buyers, on 45 cores?
