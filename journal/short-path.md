@@ -1,6 +1,6 @@
 # The short path for key reads
 
-**Goal:** halve a router's CPU per read. **Missed:** it fell by about a quarter, and the kernel now takes nearly half of it.
+**Goal:** halve a router's CPU per read. **Missed:** with the JVM options of a large host it fell by 14%, and its Java part by 21%.
 
 ## Problem
 
@@ -47,7 +47,7 @@ The other changes help every statement:
 
 ## Gains
 
-Method: eight cores of a shared Xeon virtual machine, 256 shards, 1,000,000 buyers, the mix with an ordinary account, one loop per router. The variants ran at once in different sites. Cells are µs of loop CPU per read, in two windows of one run. Other work loaded the host, so **compare only within a row**. No answer was wrong.
+Method: eight cores of a shared Xeon virtual machine, 256 shards, 1,000,000 buyers, the mix with an ordinary account, one loop per router. The variants ran at once in different sites. Cells are µs of loop CPU per read, in the windows of one run. Other work loaded the host, so **compare only within a row**. No answer was wrong.
 
 | Step | Reads/s per loop | Before | After |
 |---|---|---|---|
@@ -56,8 +56,29 @@ Method: eight cores of a shared Xeon virtual machine, 256 shards, 1,000,000 buye
 | Those two and the cache, against 1750bcff; each loop on a core of its own | 11,000 | 68.7; 63.5 | 42.7; 53.1 |
 | The JVM's default inlining, which routers have on more than eight cores | 15,000 | 48.9; 52.5 | 42.7; 45.9 |
 | Yet more inlining, and Netty's pooled allocator. Not kept | 14,000 | 35.0; 41.3 | 35.4; 41.5 |
+| Prefetching further ahead of allocations. Not kept | 8,000, cores saturated | 53.8; 60.5; 59.9; 56.2 | 55.0; 61.2; 62.2; 56.7 |
+| A young generation of 3 MiB, so that allocations miss fewer caches. Not kept: its collections cost more | The same run | The same | 50.4; 55.5; 58.6; 57.1 |
+| **All that was kept, and the clock checks beside reads, against 1750bcff, both with default inlining** | 13,000 | **59.7; 59.6; 57.4; 55.6** | **51.7; 51.0; 51.2; 47.1** |
 
-One core was up to a third slower than another, which explains the spread of the third row. Later runs swapped the cores twice a second.
+In the last row the kernel took 21 µs on both sides. Compilers were still running in its first two windows.
+
+One core was up to a third slower than another, which explains the spread of the third row. Later runs swapped the cores twice a second. The first three rows have the reduced inlining of a small host, under which the old path's many calls cost more.
+
+Text statements in batches of 40, nearly all cache hits, on 12 shards; both routers at once, three windows, µs per read:
+
+| Traffic | 1750bcff | Now |
+|---|---|---|
+| Django's read of 18 columns | 27.9; 29.1; 29.1 | 22.6; 23.7; 22.8 |
+| One column by a key of two strings | 19.5; 19.2; 20.7 | 18.0; 17.9; 19.2 |
+| That read among the six statements that switch autocommit and the access mode for a read-only transaction | 165; 171; 168 | 105; 105; 103 |
+
+TLS was not measured. It gains the short path, but not the direct write.
+
+**My wrong guess** was that the checks and their classes were the cost. Where the compiler inlines them, they are a fifth of the Java time. The prototype's larger gain therefore probably comes from what it also replaced: the connection's protocol objects, Netty's pipeline and the per-replica links.
+
+## A wrong result
+
+`KeyTemplate` at first sorted a key list in ascending order, also for `ORDER BY ... DESC` within one shard. No test failed: the session tests' cluster makes every session a `Transaction`, which scans such a list. `KeyListTest` now runs both ways.
 
 ## The cache's misses
 
@@ -79,6 +100,6 @@ With default inlining, a loop that takes 40 µs per read spends them as follows.
 | 17.0 | 3.8 | 3.5 | 3.0 | 3.0 | 2.2 | 2.1 | 1.7 | 3.7 |
 
 - **The kernel's 17 µs cannot be removed here.** Sending to clients takes 10, of which half is the loopback's receive path.
-- **No Java method has more than 1.5 µs**, and that one is Netty's read loop. Inlining saved as much as the short path did, and prefetching data saved nothing, so the cost seems to be the size of the code that each pass runs. The virtual machine has no counters that could confirm it.
+- **No Java method has more than 1.5 µs**, and that one is Netty's read loop. Inlining saved about as much as the short path did, and prefetching data saved nothing, so the cost seems to be the size of the code that each pass runs. The virtual machine has no counters that could confirm it.
 - A miss costs the router about 7 µs, much of it in objects that exist once per replica: its link, channel and pending calls. One link per node for reads should save 1 µs per read.
 - A write costs 56 µs, without the kernel. It still takes the general path, and waits for a clock check of its account before its request.
