@@ -30,7 +30,10 @@ Streaming it in batches would need a transaction across them that the router can
 - MySQL repeats warning 1263 for a missing field if the previous line had NULL there, and warns about a NULL that `SET` then replaces.
 - Cutting a line break from the end of a `VARCHAR` is a note in MySQL and a warning here, as in `INSERT`.
 
+On the same three cores, files of 18 and 54 MB took 9.8 and 15.1 s on a new cluster.
+
 ## What remains
 
+- The effect of an import on a serving cluster's read latency is not measured.
 - One host does all the work, and needs disk space for all of it.
 - The tables must be empty.

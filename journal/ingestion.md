@@ -29,7 +29,7 @@ The mutants are in `simulation/mutants`.
 | The publication fails after any forced recovery | Acknowledged files may be lost | `load-ignores-forced-recovery`, `load-outlives-repair` |
 
 **Applying does not wait for the file.** The first design finished the entry only after the write, sync and ingestion. That stops the replica's closed position for each file, and with it token reads and writes of other tables.
-Since nobody reads the range, the entry now counts as applied when its ingestion starts, and only the next such command waits. The price is the one extra command per table and shard.
+Since nobody reads the range, the entry now counts as applied when its ingestion starts, and only the next such command, or another one of several fragments, waits. The price is the one extra command per table and shard.
 
 **The index's form comes from the primary.** An engine keeps whole indexes within a budget, and partitions the rest. The sender asks after each file, so a small dataset reads as fast as an inserted one, and a large one fits the memory.
 The file's size comes from there too, since a node with a heap of 256 MiB takes only 2 MiB.
@@ -54,6 +54,7 @@ The new `bench` loaded the 1750bcff cluster through `INSERT`, and the new `resto
 
 - **`verifyChecksum` finds every corruption.** Of 241 inverted bits it missed 28: with default options it reads no filter partition. With the engine's options it missed 7 bytes, the global sequence number, which no checksum covers. The file now also ends with a CRC32C.
 - **The repair after a forced recovery raises every table's version**, and so fails a running load. It does that only for a table that it changes. `TableLoadTest` showed it.
+- **The first test of `ingestion-allows-evictions` did not catch it.** Its writes were fragmented, which stopped the replica before any eviction. The other 13 mutants were caught in their first run.
 
 ## Workers
 

@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.cellgate.cli.harness.CommandResult;
+import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.local.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.extension.TestWatcher;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A MySQL 8.4 replica and mysqlbinlog, on one cluster. The last tests end its binlog. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -218,6 +222,28 @@ class BinlogIT {
     replica.connectTo("c");
 
     requireFatalError("which the binlog has purged");
+  }
+
+  @Test
+  @Order(10)
+  void loadDataHasEventsAndImportEndsTheConsumers(@TempDir Path directory) throws Exception {
+    replica.skipTo(queryRows(source, "SELECT @@gtid_executed").getFirst());
+    replica.connectTo("b");
+    execute(
+        source, "CREATE TABLE loaded (id INT PRIMARY KEY)", "CREATE TABLE imported LIKE loaded");
+    try (ProtocolClient client = new ProtocolClient(cluster.getPort("a"), cluster.getPassword())) {
+      client.loadFile("LOAD DATA LOCAL INFILE 'f' INTO TABLE app.loaded", new byte[] {'7'});
+    }
+    replica.waitUntilCurrent(source);
+    assertThat(replica.query("SELECT id FROM app.loaded")).containsExactly("7");
+
+    String file = "--from=" + Files.writeString(directory.resolve("imported.csv"), "id\n1\n");
+    assertThat(cluster.runCommand("import", "--database=app", file).requireFailure())
+        .contains("--skip-binlog");
+    cluster
+        .runCommand("import", "--database=app", file, "--work-dir=" + directory, "--skip-binlog")
+        .requireSuccess();
+    requireFatalError("import");
   }
 
   private static boolean isReplicaConnected() {

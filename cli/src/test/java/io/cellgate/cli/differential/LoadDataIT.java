@@ -126,6 +126,16 @@ class LoadDataIT {
   }
 
   @Test
+  void settingOfMysqlimportIsAccepted() {
+    runOnBoth(
+        "CREATE TABLE t (id INT PRIMARY KEY, s TEXT)",
+        "/*!40101 set @@character_set_database=binary */");
+    compareLoad("INTO TABLE t IGNORE 0 LINES", "1\té\n");
+    assertThat(cellgate.requireSuccess("SHOW VARIABLES LIKE 'local_infile'").rows())
+        .containsExactly(List.of("local_infile", "ON"));
+  }
+
+  @Test
   void failedUploadLeavesNoRowsAndKeepsTheConnection() throws IOException {
     runOnBoth("CREATE TABLE t (id INT PRIMARY KEY)");
     ProtocolClient.Response tooLarge =

@@ -154,6 +154,10 @@ public final class SystemVariables {
     defineVariable("max_join_size", VariableValues.NO_ROW_LIMIT, VariableValues::convertRowLimit);
     defineFixedBoolean("sql_quote_show_create", true);
     defineFixedBoolean("explicit_defaults_for_timestamp", true);
+    defineFixedBoolean("local_infile", true);
+    // mysqlimport sets binary, under which LOAD DATA stores valid UTF-8 as it does anyway.
+    defineVariable(
+        "character_set_database", "utf8mb4", VariableValues.acceptOneOf("utf8mb4", "binary"));
     for (String name :
         List.of(
             FOREIGN_KEY_CHECKS,
@@ -180,7 +184,6 @@ public final class SystemVariables {
     constants.put("binlog_row_image", "FULL");
     constants.put("binlog_row_metadata", "MINIMAL");
     constants.put("binlog_row_value_options", "");
-    constants.put("character_set_database", "utf8mb4");
     constants.put("character_set_server", "utf8mb4");
     constants.put("character_set_system", "utf8mb4");
     constants.put("collation_database", Collation.DEFAULT.getName());
@@ -192,7 +195,6 @@ public final class SystemVariables {
     constants.put("hostname", options.routerId());
     constants.put("init_connect", "");
     constants.put("license", "");
-    constants.put("local_infile", 1L);
     constants.put("lower_case_table_names", 0L);
     constants.put("max_allowed_packet", (long) limits.maxPacketBytes());
     constants.put("max_connections", (long) limits.maxConnections());

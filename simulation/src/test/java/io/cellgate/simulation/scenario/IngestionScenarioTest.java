@@ -134,7 +134,8 @@ final class IngestionScenarioTest extends Scenario {
     addFault(getReplica(0, 2).getEngineFiles().failIngestions());
     ingestion.addFile(0, 20);
     commitSteps();
-    truncateLog();
+    // Long enough for a flush. Writes could be fragmented, and would then stop the replica.
+    runForMillis(120_000);
     getNode(0, 2).crash();
     ingestion.addWait();
   }
