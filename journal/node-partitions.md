@@ -55,12 +55,17 @@ It does not see static fields, native memory, or a field that one partition chan
 The scenario tests ran once with two or three partitions and the detector, which reported nothing. The fields that phases changed in the first 39 classes belong to about 90 classes, each of one replica or one partition.
 One test failed: it queues 60,000 reads on one replica, and a partition refuses what exceeds its part of the node's queue. The first version passed 3,000 seeds with partitions, and 300 more with the detector.
 
+Eight classes of replication tests also ran with every poll in a parallel phase. Three tests failed, and an expected failure passed. Those three depend on their seed: with 20 seeds, they failed 7, 2 and 11 times on an undivided loop, and 6, 1 and 10 times with phases.
+Four mutants break the rules above, and a test catches each. No test was removed. `SeedRunTest`'s seeds with shared nodes now draw one to three partitions, which changes their schedules.
+
 ## Beside 1750bcff
 
 1750bcff created and loaded a cluster of 20 shards. Four of its six nodes then restarted with four partitions and every phase parallel. That release's `verify` passed for 45 s, with cut-off sites and paused primaries.
 The four then ran 1750bcff again, and its `bench` reconciled the data.
 
 The same `verify` failed twice for low availability, with no wrong answer, on four cores that a dozen other busy processes shared. It was not run there without partitions.
+On eight cores of its own, a later build ran 110 s of random faults, which restarted the whole cluster three times. No answer was wrong, but it missed the 80% of writes that `verify` expects:
+73% of autocommit writes were served with every phase parallel, and 76% with one loop.
 
 ## The first version always used phases
 
