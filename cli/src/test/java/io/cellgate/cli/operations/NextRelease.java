@@ -75,12 +75,12 @@ final class NextRelease {
         "sql",
         "catalog/Account",
         Map.of(
-            "boolean hasScopes =",
+            "writer.writeByte(version)",
             """
             if (io.cellgate.core.version.ClusterVersion.PROCESS.isActive(%d)) {
               writer.writeByte(FORMAT_VERSION + 1).writeLong(%d);
             }
-            boolean hasScopes =
+            writer.writeByte(version)
             """
                 .formatted(VERSION, STORED_SELECT_LIMIT),
             "int version = reader.readByte();",
