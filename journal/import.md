@@ -18,6 +18,8 @@ Each shard's merge finds duplicates as adjacent equal keys. A foreign key adds a
 ## Measured
 
 - 326 MB of CSV in three files, 1,800,000 rows with one secondary index, into 12 shards: 28.8 s, or 11 MB/s, in one run with a profiler. The cluster's nine processes and the command shared three cores. Reading and sorting took 7.7 s, and the command 32 CPU seconds in all. `benchmarks/backup_rate.py --import-format csv` measures it.
+- Beside `bench --read-rate 500` on the same three cores and 6 shards, for 15 s each, the point reads' p99 was 35 and 39 ms during that import, and 9 and 6 ms without it (35 ms in the first run, on cold processes). The p50 rose from about 1 ms to 2.2 and 3.5 ms. No read failed.
+- A cluster of 1750bcff refused the import for its version, also after a restart with the new build. After `finalize-upgrade` it took it, and all three routers counted the rows at once.
 - Of 74 variants of one CSV file as spreadsheets and people save it, 38 gave the same rows, 26 were refused, and 9 had other values on purpose, which were stored as typed. In one, every field was quoted, and its `""` became empty text instead of NULL. That is PostgreSQL's rule, and exports need it.
 
 ## LOAD DATA
@@ -34,6 +36,6 @@ On the same three cores, files of 18 and 54 MB took 9.8 and 15.1 s on a new clus
 
 ## What remains
 
-- The effect of an import on a serving cluster's read latency is not measured.
+- The goal that an import at most doubles the read p99 is missed on three cores, and not measured on more. Nothing limits its rate by the readers' latency.
 - One host does all the work, and needs disk space for all of it.
 - The tables must be empty.
