@@ -36,7 +36,7 @@ The replaced replica never leaves the configuration, so returning ids need no ru
 | A spare goes before a copy, except a repair whose learner runs | `SpareScheduler` | A shard has one move |
 | The controller abandons a spare that does not vote yet, if the replaced voter returns or the spare's node falls silent | `SpareScheduler` | The replaced voter is no holder for the skip. With two others down, that spare would never vote, and block the right one |
 | A spare gets no snapshot as a learner, but does as a voter | `FollowerProgress` | Random faults stalled a prototype: all five were needed, and an emptied spare could not skip |
-| It copies after `replace_after`, or after 60 s with under four voters or without a commit | `SpareCopyPolicy` | Likewise: a spare had fallen behind the primary's log, and kept deferring |
+| It copies after `replace_after`, after 60 s with under four voters, or after 15 s without a commit | `SpareCopyPolicy` | Likewise: a spare had fallen behind the primary's log, and kept deferring |
 | The return is abandoned once the replaced node has failed or is being removed, or another voter needs a repair | `SpareScheduler`, `MoveScheduler` | The spare is then an ordinary voter with a gap, and copies at once |
 | Nobody retains entries for a spare, and a spare judges no peer's downtime | `RaftLog.listReplayingNodeIds` | Its gap starts at index 0. Its node would count as needing a copy, and so would the replaced node once the spare has rows |
 | A primary asks for the cuts of a return only once its learner has caught up | `HolderMonitor` | Otherwise it would run four rounds a second for hours |
@@ -65,8 +65,26 @@ A round waited for every process. A host without power fails a request only afte
 | `SpareVoterTest` | Eight faults on each of four replicas, and nine pairs of a host and a site: at most 3 s without a write, the original voters at the end, and no copy |
 | `SpareSchedulerTest`: the production controller, 1,286 fake processes and a fake clock | All spares vote within 15 s, also if the controller was in the lost site, and within 70 s of the loss of one host. The fake assumes 100 ms for a round trip, 0.5 ms for each request, and 2 s for a promotion |
 | `RandomFaultsTest.keepsInvariantsAndRecoversWithSpares`, and the simulator's new fault `SPARE_VOTER` | Spares, returns and abandonments beside the other faults. A new invariant requires each commit to be synced in two sites |
-| 35,000 seeds of the cluster simulator, before the primary site and the lock changes | Nine failed. One found a bug: a returning voter with a gap took itself for a removed spare, and deferred filling the gap. In two, a session had no answer after 30 s. The messages of the other six were lost, so their kind is unknown |
 | `SpareVoterIT` | Real processes lose a site and then a host with its rollback-detection record, beside an export and writes. The spares have gaps, no acknowledged write is missing, and nothing is copied |
+
+## Seeds of the cluster simulator
+
+Two runs, of 35,000 and 15,000 seeds, had 9 and 5 failures. Both preceded the primary site and the lock changes, and their seed numbers overlap. Every failure whose message was kept is one of liveness. The messages of six in the first run were lost, so their kind is unknown.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 6954, 6180, 975 | A returning voter with a gap, and with no configuration in its log, starts with the topology's voters, which lack it. It took itself for a removed spare, and deferred filling its gap | Fixed |
+| 2397 | Two voters had lost their disks, and the spare's acknowledgements did not count without history outside the primary's site. The shard committed nothing | Waited for the spare's copy. Fixed |
+| 828 | A spare restarted at the limit of the log after its gap. It then refuses entries, so it cannot match the primary's log and skip again | Likewise. The controller would also have abandoned it, which the simulator's stand-in does not do |
+| 8012, 18990 | A shard with a spare had no serving primary. The cause was not traced | Likewise |
+
+The copy started only after 60 s without a commit, and the simulator allows 30 s. A plain timeout of 15 s would start every spare's copy after a partition, and nothing stops a copy. So it now also starts after 15 s without a commit during which the spare hears a primary or a candidate. That includes a partition that leaves it with another voter. All seven seeds pass with these two changes. A better rule would start the copy as soon as the primary reports that the spare's acknowledgements do not count.
+
+## Beside release 1750bcff
+
+A cluster of 16 shards was created with the release, and three nodes and two routers were restarted with this build. Site b was then stopped for 14 s under 24 writers: no spare started, writes paused for at most 1.21 s, and none failed or was lost. No commit used [lock leases](lock-leases.md) until the upgrade was finalized.
+
+That run found that this build ignored the release's `placement.json` as corrupted. Its reader refuses a missing field, and the file had gained `primary_site` and a move's `kind`. `PlacementFile` now adds both. In a second run no file was ignored, also after a node was rolled back, and `set-primary-site` was refused until the upgrade was finalized. After that, a site loss gave spares.
 
 ## Real processes
 

@@ -12,10 +12,20 @@ final class SpareCopyPolicy {
   /** After this long with fewer than four voters, or without a commit, the copy starts. */
   private static final long DEGRADED_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
+  /**
+   * The shard may be waiting for this copy, if it commits nothing while the spare is in contact.
+   */
+  private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(15);
+
+  /** A longer time without a message of a primary or a candidate is a partition, not a stall. */
+  private static final long CONTACT_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
   private final LocalReplica replica;
   private final long startTime;
   private final long copyDelayNanos;
   private long lastRedundantTime;
+  private long lastContactTime;
+  private long stallStartTime;
   private long lastCommitIndex;
   private boolean isCopyDue;
 
@@ -24,9 +34,14 @@ final class SpareCopyPolicy {
     this.copyDelayNanos = copyDelayNanos;
     this.startTime = replica.host.nanoTime();
     this.lastRedundantTime = startTime;
+    this.lastContactTime = startTime;
+    this.stallStartTime = startTime;
   }
 
-  /** Returns whether this replica is a spare that needs no rows yet, or has been removed. */
+  /**
+   * Returns whether this replica is a spare that needs no rows yet, or has been removed. It is
+   * called for each message of a primary or a candidate.
+   */
   boolean isCopyDeferred(long now) {
     Membership membership = replica.getMembership();
     // Version 0 is the topology's voters, which lack a replica that a spare has replaced.
@@ -35,11 +50,16 @@ final class SpareCopyPolicy {
     if (!membership.isSpare(replica.index) && !isRemoved) {
       return false;
     }
-    if (replica.getCommitted().index() > lastCommitIndex
-        && replica.countReachedVoters() >= ShardConfiguration.VOTER_COUNT - 1) {
-      lastCommitIndex = replica.getCommitted().index();
+    boolean hasCommitted = replica.getCommitted().index() > lastCommitIndex;
+    lastCommitIndex = replica.getCommitted().index();
+    if (hasCommitted && replica.countReachedVoters() >= ShardConfiguration.VOTER_COUNT - 1) {
       lastRedundantTime = now;
     }
+    if (hasCommitted || now - lastContactTime > CONTACT_TIMEOUT_NANOS) {
+      stallStartTime = now;
+    }
+    lastContactTime = now;
+    isCopyDue |= now - stallStartTime >= STALL_TIMEOUT_NANOS;
     isCopyDue |= now - lastRedundantTime >= DEGRADED_TIMEOUT_NANOS;
     isCopyDue |= now - startTime >= copyDelayNanos;
     return !isCopyDue;

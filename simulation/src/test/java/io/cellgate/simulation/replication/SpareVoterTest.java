@@ -202,7 +202,7 @@ final class SpareVoterTest {
 
   /** Only site b then has the history, so the spare's acknowledgements commit nothing. */
   @Test
-  void spareCopiesAfterAMinuteWithoutACommit() {
+  void spareCopiesAfter15SecondsWithoutACommit() {
     createShard(1, OPTIONS);
     SimulatedReplica spare = loseSite(0);
     SimulatedReplica emptied = shard.getReplica(4);
@@ -211,9 +211,23 @@ final class SpareVoterTest {
     emptied.start();
     emptied.stateMachine.setChunkDelay(MINUTES.toNanos(60));
 
-    assertThat(measureOutageMillis()).isGreaterThan(15_000);
-    shard.waitUntil("the spare's copy", () -> !spare.hasGap());
+    assertThat(measureOutageMillis()).isGreaterThan(14_000);
+    assertThat(shard.waitUntil("the spare's copy", () -> !spare.hasGap())).isLessThan(10_000);
     assertThat(measureOutageMillis()).isLessThanOrEqualTo(MAX_OUTAGE_MILLIS);
+  }
+
+  @Test
+  void spareCopiesNeitherAfterItsIsolationNorWhileTheShardIsIdle() {
+    createShard(1, OPTIONS);
+    SimulatedReplica spare = loseSite(0);
+    Cancellable partition = shard.isolate(List.of(spare));
+    shard.runFor(30_000);
+    partition.cancel();
+    shard.stopWrites();
+
+    shard.runFor(90_000);
+
+    assertThat(spare.hasGap()).isTrue();
   }
 
   /** All five must acknowledge, and no three of them have committed an entry to skip to. */
