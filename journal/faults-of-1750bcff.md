@@ -51,3 +51,10 @@ Each rule changes the schedule from its first effect on, so these are single, di
 
 A dump's `LOCK TABLES` waits for another dump. It polls the router's cached catalog, because each attempt is a DDL transaction on every shard.
 Two cases of `TableLockTest` that expected an immediate error now set `lock_wait_timeout = 1`, and one expects 1205 instead of 1027.
+
+On real processes, `mysqldump shop | mysql shop_copy` gave a view that read the copy. `myloader` 0.10 loaded 100,000 rows with JSON, binary and four-byte text in 7 s, with the source's checksum, and their estimated count was 121,129.
+It still reports an error for each view, because it first creates a placeholder table with `ENGINE = MyISAM`. The view is created all the same.
+
+## The log at a cluster's start
+
+Every clock starts at the position of its disk or of the cluster's creation, so each node that starts later than another sees a step. The alarm stays, since a revert looks the same. A step before any peer has answered is now logged as the first contact.

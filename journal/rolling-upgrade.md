@@ -73,3 +73,19 @@ Router restarts of 13 to 20 s in `RollingUpgradeIT` have two causes, and neither
 
 - The first `cluster start` of an installation builds its startup cache, in 12 to 15 s, while the process is down. `cellgate startup-cache` after unpacking avoids that.
 - The test's three threads sometimes use one pooled connection in turn, 100 to 370 ms apart. HikariCP then never pings it, so `down` waits for its `maxLifetime`: 15 and 16 s in two runs.
+
+## From 1750bcff to version 9
+
+Real processes of 1750bcff, 4 shards on six nodes, shared three saturated cores with `verify --no-faults --rate 60`. Each process was drained, stopped, started with the other release and undrained in turn: an upgrade, a rollback, a second upgrade, and then `finalize-upgrade`.
+
+| New build | What the load covered | Result |
+|---|---|---|
+| b407eba5 | Most of the second upgrade: 10,179 operations | No wrong answer. `verify` failed on 60 errors 1053 of a router that was stopping, which it does not expect without faults |
+| 3094298f | Most of each upgrade, the first with the `verify` of 1750bcff: 21,022 operations | The same, with 122 such errors. **Every process ignored its `placement.json`**, which lacked the field `primary_site`; 8e087c9c fixed that. One `drain` had to be repeated for a long snapshot |
+| 07e2db58, with routers killed instead of stopped | The upgrade and over half of the rollback: 16,689 operations, 57 exports | Passed, with no warning in any log. The longest write outage was 1.8 s |
+| 07e2db58, 2 shards | `finalize-upgrade`: 1,655 operations | Passed |
+
+The passes took longer than the load that was planned for them, so no single run had load throughout. All three full sequences ended with every shard serving.
+After finalization 1750bcff refused the directory of a node, by the version of `identity.json`. No backup, resize or forced recovery ran beside the mixed releases.
+
+The last cluster had been at version 7, with 1750bcff running on directories without `version.json`. The new build refused to start beside it and left the directory unchanged, and 1750bcff started it again. After a stop of all processes, the new build opened every directory at version 8, with its rows.
