@@ -57,4 +57,4 @@ It still reports an error for each view, because it first creates a placeholder 
 
 ## The log at a cluster's start
 
-Every clock starts at the position of its disk or of the cluster's creation, so each node that starts later than another sees a step. The alarm stays, since a revert looks the same. A step before any peer has answered is now logged as the first contact.
+Every clock starts at the position of its disk or of the cluster's creation, so each node that starts later than another sees a step. The alarm stays, since a revert looks the same. A step before the process has a sample of any peer is now logged as the first contact. Restarted nodes, which load their samples, still logged the old message in two of four cases.
