@@ -149,6 +149,8 @@
     <debezium.version>3.7.1.Final</debezium.version>
     <!-- A complete installation, which bin/cellgate runs and the release archive contains. -->
     <distribution.directory>${project.build.directory}/distribution</distribution.directory>
+    <!-- Integration test classes that run at a time, for each core. -->
+    <it.classesPerCore>0.32</it.classesPerCore>
   </properties>
 
   <build>
@@ -257,12 +259,11 @@
             <CELLGATE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -ea:io.cellgate... -Dcellgate.slowHostMarginMillis=1000</CELLGATE_JAVA_OPTIONS>
           </environmentVariables>
           <properties>
-            <!-- One test class at a time for every 6 cores. -->
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true
               junit.jupiter.execution.parallel.mode.classes.default = concurrent
               junit.jupiter.execution.parallel.config.strategy = dynamic
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.167
+              junit.jupiter.execution.parallel.config.dynamic.factor = ${it.classesPerCore}
               junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
               junit.jupiter.execution.timeout.default = 15m
             </configurationParameters>
