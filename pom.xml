@@ -29,8 +29,6 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine>--enable-native-access=ALL-UNNAMED</argLine>
-    <!-- One JVM of unit tests for every 8 cores, and at least one. -->
-    <forkCount>0.125C</forkCount>
     <!-- Records carry encoded keys and rows as arrays, and ordinals index arrays and tag messages. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
   </properties>
@@ -120,6 +118,8 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- One JVM for every 8 cores, and at least one. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <jqwik.database>target/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>

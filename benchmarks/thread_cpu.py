@@ -61,7 +61,7 @@ def find_load_end(samples: list[Sample]) -> int:
         sum(
             usage.run_nanos
             for group, threads in compute_usage(samples[i], samples[i + 1]).items()
-            if group.startswith("router")
+            if group == "router sql"
             for usage in threads
         )
         for i in range(len(samples) - 1)

@@ -150,7 +150,7 @@
     <!-- A complete installation, which bin/cellgate runs and the release archive contains. -->
     <distribution.directory>${project.build.directory}/distribution</distribution.directory>
     <!-- Integration test classes that run at a time, for each core. -->
-    <it.classesPerCore>0.32</it.classesPerCore>
+    <it.classesPerCore>0.22</it.classesPerCore>
   </properties>
 
   <build>
