@@ -53,7 +53,7 @@ It does not see static fields, native memory, or a field that one partition chan
 
 
 The scenario tests ran once with two or three partitions and the detector, which reported nothing. The fields that phases changed in the first 39 classes belong to about 90 classes, each of one replica or one partition.
-One test failed: it queues 60,000 reads on one replica, and a partition refuses what exceeds its part of the node's queue. The first version passed 3,000 seeds with partitions, and 300 more with the detector.
+One test failed: it queues 60,000 reads on one replica, and a partition refuses what exceeds its part of the node's queue. The first version passed 3,000 seeds with partitions, and 300 more with the detector. The landed one passed 2,400, and 130 with the detector.
 
 Eight classes of replication tests also ran with every poll in a parallel phase. Three tests failed, and an expected failure passed. Those three depend on their seed: with 20 seeds, they failed 7, 2 and 11 times on an undivided loop, and 6, 1 and 10 times with phases.
 Four mutants break the rules above, and a test catches each. No test was removed. `SeedRunTest`'s seeds with shared nodes now draw one to three partitions, which changes their schedules.
