@@ -23,6 +23,8 @@ import picocli.CommandLine.Spec;
     description =
         "Starts or restarts a three-site cluster on this machine, and waits until every shard serves.")
 final class UpCommand implements Runnable {
+  private static final int MAX_ROUTERS_PER_SITE = 64;
+
   @Spec private CommandSpec spec;
 
   @Option(
@@ -43,6 +45,12 @@ final class UpCommand implements Runnable {
       paramLabel = "COUNT",
       description = "The nodes that host each site's replicas at creation (default: 2).")
   private @Nullable Integer nodesPerSite;
+
+  @Option(
+      names = "--routers-per-site",
+      paramLabel = "COUNT",
+      description = "The routers of each site at creation (default: 1).")
+  private @Nullable Integer routersPerSite;
 
   @Mixin private LayoutOptions layoutOptions;
 
@@ -83,6 +91,9 @@ final class UpCommand implements Runnable {
     if (shardCount != null) {
       TopologyCommand.requireRange("--shards", shardCount, TopologyFile.MAX_SHARD_COUNT);
     }
+    if (routersPerSite != null) {
+      TopologyCommand.requireRange("--routers-per-site", routersPerSite, MAX_ROUTERS_PER_SITE);
+    }
     if (port != null) {
       TopologyCommand.requireRange("--port", port, TopologyFile.MAX_PORT - 2);
     }
@@ -97,7 +108,14 @@ final class UpCommand implements Runnable {
         LocalCluster.up(
             dataDirectory,
             new LocalCluster.Options(
-                shardCount, layout, port, linkRoundTrip, givenPassword, replaceAfter, primarySite));
+                shardCount,
+                layout,
+                routersPerSite,
+                port,
+                linkRoundTrip,
+                givenPassword,
+                replaceAfter,
+                primarySite));
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "The cluster is serving: %d shards, %d processes, %s between sites.%n%n",

@@ -21,6 +21,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,28 +48,56 @@ public final class LocalCluster {
   public record Options(
       @Nullable Integer shardCount,
       @Nullable NodeLayout layout,
+      @Nullable Integer routersPerSite,
       @Nullable Integer port,
       @Nullable Duration linkRoundTrip,
       @Nullable String password,
       @Nullable Duration replaceAfter,
       @Nullable String primarySite) {
-    public static final Options DEFAULT = new Options(null, null, null, null, null, null, null);
+    public static final Options DEFAULT =
+        new Options(null, null, null, null, null, null, null, null);
 
     private static final int FREE_PORT = 0;
 
     public Options withShardCount(int newShardCount) {
       return new Options(
-          newShardCount, layout, port, linkRoundTrip, password, replaceAfter, primarySite);
+          newShardCount,
+          layout,
+          routersPerSite,
+          port,
+          linkRoundTrip,
+          password,
+          replaceAfter,
+          primarySite);
     }
 
     public Options withLayout(NodeLayout newLayout) {
       return new Options(
-          shardCount, newLayout, port, linkRoundTrip, password, replaceAfter, primarySite);
+          shardCount,
+          newLayout,
+          routersPerSite,
+          port,
+          linkRoundTrip,
+          password,
+          replaceAfter,
+          primarySite);
+    }
+
+    public Options withRoutersPerSite(int newCount) {
+      return new Options(
+          shardCount, layout, newCount, port, linkRoundTrip, password, replaceAfter, primarySite);
     }
 
     public Options withPort(int newPort) {
       return new Options(
-          shardCount, layout, newPort, linkRoundTrip, password, replaceAfter, primarySite);
+          shardCount,
+          layout,
+          routersPerSite,
+          newPort,
+          linkRoundTrip,
+          password,
+          replaceAfter,
+          primarySite);
     }
 
     /** Uses ports that this JVM reserves. The cluster's processes stop when this JVM exits. */
@@ -78,22 +107,50 @@ public final class LocalCluster {
 
     public Options withLinkRoundTrip(Duration newRoundTrip) {
       return new Options(
-          shardCount, layout, port, newRoundTrip, password, replaceAfter, primarySite);
+          shardCount,
+          layout,
+          routersPerSite,
+          port,
+          newRoundTrip,
+          password,
+          replaceAfter,
+          primarySite);
     }
 
     public Options withPassword(String newPassword) {
       return new Options(
-          shardCount, layout, port, linkRoundTrip, newPassword, replaceAfter, primarySite);
+          shardCount,
+          layout,
+          routersPerSite,
+          port,
+          linkRoundTrip,
+          newPassword,
+          replaceAfter,
+          primarySite);
     }
 
     public Options withReplaceAfter(Duration newReplaceAfter) {
       return new Options(
-          shardCount, layout, port, linkRoundTrip, password, newReplaceAfter, primarySite);
+          shardCount,
+          layout,
+          routersPerSite,
+          port,
+          linkRoundTrip,
+          password,
+          newReplaceAfter,
+          primarySite);
     }
 
     public Options withPrimarySite(String newPrimarySite) {
       return new Options(
-          shardCount, layout, port, linkRoundTrip, password, replaceAfter, newPrimarySite);
+          shardCount,
+          layout,
+          routersPerSite,
+          port,
+          linkRoundTrip,
+          password,
+          replaceAfter,
+          newPrimarySite);
     }
 
     private boolean usesFreePort() {
@@ -193,8 +250,13 @@ public final class LocalCluster {
               + (memoryBytes >> 20)
               + " MiB");
     }
+    List<String> routerHosts =
+        Collections.nCopies(Objects.requireNonNullElse(options.routersPerSite(), 1), HOST);
     Placement placement =
-        planner.createPlacement(Map.of(), createPortSource(options, DEFAULT_PORT));
+        planner.createPlacement(
+            HOSTS_BY_SITE.keySet().stream()
+                .collect(Collectors.toMap(site -> site, _ -> routerHosts)),
+            createPortSource(options, DEFAULT_PORT));
     ClusterSettings settings =
         ClusterSettings.create(
             ".",
@@ -276,6 +338,14 @@ public final class LocalCluster {
       throw new CommandException(
           "the cluster in %s has %d shards, which cannot change to %d"
               .formatted(config.getDataRoot(), shardCount, options.shardCount()));
+    }
+    long routerCount =
+        config.getInitialPlacement().processes().stream().filter(ProcessConfig::isRouter).count();
+    if (options.routersPerSite() != null
+        && routerCount != (long) options.routersPerSite() * HOSTS_BY_SITE.size()) {
+      throw new CommandException(
+          "the cluster in %s was created with %d routers; omit --routers-per-site to restart it, and use 'cluster add-router' for more"
+              .formatted(config.getDataRoot(), routerCount));
     }
     NodeLayout layout = options.layout();
     Set<String> nodeIds =

@@ -102,6 +102,8 @@ class SharedNodeCommandsIT extends AbstractCommandsIT {
         .contains("30 replicas on 6 nodes");
     assertThat(cluster.runCommand("cluster", "up", "--nodes-per-site", "1").requireFailure())
         .contains("expected 2 to");
+    assertThat(cluster.runCommand("cluster", "up", "--routers-per-site", "2").requireFailure())
+        .contains("was created with 3 routers");
     cluster.runCommand("cluster", "up", "--nodes-per-site", "2").requireSuccess();
   }
 

@@ -61,7 +61,10 @@ public final class PlacementPlanner {
     return replicas.stream().map(ReplicaSpec::nodeId).collect(Collectors.toSet());
   }
 
-  /** Adds a router on every host, or on those that {@code routerHostsBySite} has for a site. */
+  /**
+   * Adds a router on every host, or on those that {@code routerHostsBySite} has for a site. Only
+   * the first router of a site on a host gets the site's MySQL port.
+   */
   public Placement createPlacement(Map<String, List<String>> routerHostsBySite, PortSource ports) {
     Map<String, String> sitesByNode = new HashMap<>();
     replicas.forEach(replica -> sitesByNode.put(replica.nodeId(), replica.site()));
@@ -77,7 +80,9 @@ public final class PlacementPlanner {
                 host,
                 ports.nextPort(host),
                 ports.nextPort(host),
-                ports.getMysqlPort(sites.indexOf(site))));
+                routerHosts.indexOf(host) == hostIndex
+                    ? ports.getMysqlPort(sites.indexOf(site))
+                    : ports.nextPort(host)));
       }
       hostsByNode.forEach((id, host) -> {
         if (site.equals(sitesByNode.get(id))) {
