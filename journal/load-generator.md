@@ -74,4 +74,4 @@ capacity, no answer came within 2 s with a pool wait of 30 s or 2 s, and all of 
 | The manual allows two retries after 9002, and still 100 attempts in all | Conflicts and failovers need more than two, and add no load to a saturated process |
 | Every run has its own account without administrator rights | `root` skips privilege checks, so a path that served only `root` would have looked like a gain |
 
-`ScenarioIT` passes `--pool-wait=10s`, and `demo` and `BenchmarkOptions.createDefault` wait as long as the request timeout, so their workloads are unchanged. `ClientFailoverIT` does not set `connectionTimeout`.
+`ScenarioIT`, `DeploymentIT` and the older tests of `BenchIT` pass `--pool-wait=10s`, and `demo` and `BenchmarkOptions.createDefault` wait as long as the request timeout, so their workloads are unchanged. `ClientFailoverIT` does not set `connectionTimeout`.

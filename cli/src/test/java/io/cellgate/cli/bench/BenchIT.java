@@ -97,6 +97,7 @@ class BenchIT {
                 "bench",
                 "--buyers=1001",
                 "--skip-load",
+                "--pool-wait=10s",
                 "--read-rate=300",
                 "--warmup=0s",
                 "--duration=2s")
@@ -104,6 +105,26 @@ class BenchIT {
     assertThat(output)
         .contains("WRONG_CONTENT", "WRONG_BALANCE")
         .containsPattern("[1-9][0-9.]*% on a replica in the caller's site");
+  }
+
+  /** Each class has one connection per site, which a write holds for longer than the pool wait. */
+  @Test
+  void requestThatExceedsThePoolWaitFails() {
+    String report =
+        cluster
+            .runCommand(
+                "bench",
+                "--buyers=1003",
+                "--read-rate=300",
+                "--reads-per-write=1",
+                "--connection-factor=0.001",
+                "--pool=per-class",
+                "--pool-wait=1ms",
+                "--warmup=0s",
+                "--duration=2s")
+            .requireSuccess();
+
+    assertThat(report).contains("no pooled connection within 1 ms", "Wrong answers: 0");
   }
 
   @Test
@@ -136,6 +157,7 @@ class BenchIT {
             "--read-rate=400",
             "--warmup=1s",
             "--duration=4s",
+            "--pool-wait=10s",
             "--client-count=2",
             "--client-index=" + clientIndex,
             "--output=" + getOutputFile(clientIndex));

@@ -101,7 +101,12 @@ class DeploymentIT {
     Notes.createTable(connector);
     assertThat(
             runAsOperator(
-                    "bench", "--buyers=1000", "--read-rate=200", "--warmup=0s", "--duration=1s")
+                    "bench",
+                    "--buyers=1000",
+                    "--read-rate=200",
+                    "--pool-wait=10s",
+                    "--warmup=0s",
+                    "--duration=1s")
                 .requireSuccess())
         .containsPattern("point read +[1-9]");
     assertThatThrownBy(() -> openConnection(HOSTS.getFirst(), "app?sslMode=disable"))
