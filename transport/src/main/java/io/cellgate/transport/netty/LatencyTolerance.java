@@ -16,6 +16,12 @@ final class LatencyTolerance {
   /** A closed loop has fewer such commands, and is spared the trial. */
   private static final double MIN_IDLE_COMMAND_SHARE = 0.01;
 
+  /**
+   * A trial ends below this share. It can begin while a closed loop logs in, at a rate that pacing
+   * would then never undercut.
+   */
+  private static final double MIN_TRIAL_IDLE_COMMAND_SHARE = MIN_IDLE_COMMAND_SHARE / 4;
+
   private static final double MIN_RATE_RATIO = 0.85;
 
   /** One window without pacing follows, which measures the rate again. */
@@ -81,6 +87,8 @@ final class LatencyTolerance {
     } else if (elapsedNanos >= TRIAL_NANOS) {
       isInTrial = false;
       backoffNanos = MIN_BACKOFF_NANOS;
+    } else if (idleCommandCount < commandCount * MIN_TRIAL_IDLE_COMMAND_SHARE) {
+      isInTrial = false;
     }
   }
 }

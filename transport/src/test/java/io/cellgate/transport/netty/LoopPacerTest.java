@@ -63,6 +63,17 @@ class LoopPacerTest {
     assertThat(countPacedWindows(5000, 1000)).isBetween(1, 9);
   }
 
+  @Test
+  void closedLoopEndsATrialThatBeganDuringItsLogins() {
+    recordCommands(16, LONG_THINK_TIME_NANOS);
+    recordCommands(400, INTERVAL_NANOS / 10);
+    assertThat(planPauseInNextWindow()).isPositive();
+
+    recordCommands(800, INTERVAL_NANOS);
+
+    assertThat(planPauseInNextWindow()).isZero();
+  }
+
   /** Runs 300 windows, in which 3% of the commands follow a long think time. */
   private int countPacedWindows(int unpacedCommandCount, int pacedCommandCount) {
     int pacedCount = 0;
