@@ -8,6 +8,7 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.router.cluster.ClockSources.Source;
+import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.routing.HostDirectory;
 import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.NodeLink;
@@ -47,6 +48,7 @@ public final class ClockChecks {
   }
 
   private final EventLoop loop;
+  private final ClusterMonitor monitor;
   private final PositionClock clock;
   private final HostDirectory hosts;
   private final ClockSources sources;
@@ -65,7 +67,8 @@ public final class ClockChecks {
 
   ClockChecks(ClusterClient client) {
     this.loop = client.getLoop();
-    this.clock = client.getMonitor().getClock();
+    this.monitor = client.getMonitor();
+    this.clock = monitor.getClock();
     this.hosts = client.getMonitor().getHosts();
     this.sources = new ClockSources(client);
     this.requestCount = client.getMonitor().getCounters().getCounter("router_clock_requests_total");
@@ -99,13 +102,21 @@ public final class ClockChecks {
    * Like {@link #callAfterCheck}, but a required check runs beside the read if its staleness bound
    * allows that, and the reply counts for other checks.
    *
-   * @param isAnsweredAtOnce whether {@code member} has closed the read's cut
+   * @param isAtSiteCut whether {@code member} has closed the read's cut, and that is at most the
+   *     site cut
    */
   void callBesideCheck(
       ShardLinks.Member member,
       CutRequest.Read read,
-      boolean isAnsweredAtOnce,
+      boolean isAtSiteCut,
       Consumer<Reply> callback) {
+    // Beside writes, most connections have a token above the site cut, which the site has closed.
+    ReadOptions options = read.options();
+    boolean isAnsweredAtOnce =
+        isAtSiteCut
+            || (options.position() <= monitor.getLowestClosedPosition()
+                && options.uncertaintyLimit() == 0
+                && options.maxStalenessNanos() >= Cluster.MAX_STALENESS_NANOS);
     getNextRound().reads.add(new CheckedRead(member, read, isAnsweredAtOnce, callback));
   }
 

@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.simulation.workload.Operation.Kind;
+import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
@@ -82,6 +84,26 @@ final class ClockCheckScenarioTest extends Scenario {
 
     assertThat(checks).containsExactly(new Check(true, 0), new Check(true, 0));
     assertThat(countWithRead).isEqualTo(countWithoutRead - 1);
+  }
+
+  @Test
+  void readAtAClosedTokenAboveTheSiteCutReplacesOneClockRequest() {
+    ClusterMonitor monitor = getRouter("c").findGateway().cluster().getClient().getMonitor();
+    monitor.setResolveDelay(SECONDS.toNanos(1));
+    run("c", planWrite(new Row(0, 2), new Row(1, 2)));
+    runForMillis(300);
+    long token = monitor.getLowestClosedPosition();
+    assertThat(token).isGreaterThan(monitor.getSiteCut());
+    long countWithoutRead = countClockRequests(() -> runChecks(1));
+
+    long countWithRead =
+        countClockRequests(() -> {
+          start("c", planRead(Mode.CUT, X).withToken(token));
+          runChecks(1);
+        });
+
+    assertThat(countWithRead).isEqualTo(countWithoutRead - 1);
+    monitor.setResolveDelay(0);
   }
 
   @Test
