@@ -75,3 +75,6 @@ capacity, no answer came within 2 s with a pool wait of 30 s or 2 s, and all of 
 | Every run has its own account without administrator rights | `root` skips privilege checks, so a path that served only `root` would have looked like a gain |
 
 `ScenarioIT`, `DeploymentIT` and the older tests of `BenchIT` pass `--pool-wait=10s`, and `demo` and `BenchmarkOptions.createDefault` wait as long as the request timeout, so their workloads are unchanged. `ClientFailoverIT` does not set `connectionTimeout`.
+
+The generator's cost was not lowered: it took 30 to 33 µs per read with full loops, against a goal of 25. A profile under overload had 31% in `send`, 12% in `recv`, 5% in `epoll_wait`, and no other method above 3%.
+At that cost 24,000 requests/s fill a thread by over 80%, so a thread now gets at most 20,000, which gives 15 threads at 300,000 reads/s. That rate was not run with this change.

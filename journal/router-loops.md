@@ -49,3 +49,19 @@ Three routers of one cluster, with different settings, at once and rotated. 32 s
 
 `SessionMovesTest` moves sessions after every command on two real threads, with and without TLS, beside visits of all loops. A build that moved every session after nearly every command, over three loops, also ran these integration tests: `BenchIT`, `JdbcIT`, `ConnectionIT`, `RouterLimitsIT`, `NamedCutIT`, `NamedLockIT` and `InterleavingIT`. All passed.
 `LocalSizingTest` lost its thread counts with their subject.
+
+## Closed loops
+
+sysbench point reads on 32 shards, in turn against a router that follows its load and one with four loops; eight cores, three runs of 5 s. Cells are reads/s; reads per CPU second of the site.
+
+| Clients | Following the load | Four loops |
+|---|---|---|
+| 4 | 14,800; 9,600 and 15,000; 10,600 and 17,100; 12,600 | 15,000; 5,700 and 15,400; 6,300 and 20,000; 8,100 |
+| 16 | 62,200; 20,700 and 67,500; 23,000 | 65,000; 18,100 and 63,000; 17,400 and 59,300; 16,400 |
+
+A third run with 16 clients gave 8,400, and most runs with 64 gave 32,000 on both routers. That was [a fault of pacing](reply-wait.md#a-trial-that-held-closed-loops-back), which is fixed.
+
+## What remains
+
+On a host without spare cores, waiting for a core counts as busy. Routers then kept two or three loops that each ran for only 15 to 35% of the time, and cost about as much as with a fixed count.
+Capping a loop's utilization by its CPU time would save that, but would leave a starved router with the share of one thread. It was not tried.

@@ -11,7 +11,7 @@ A read from a node on another host was therefore nearly safe already. Three kind
 | Any node, asked by a router that has just started or was cut off, and has heard only from that node | Requests wait until two hosts have replied |
 
 Only a replica with a freshness proof replies, since a process that has just started has an old position. Later pages and retained snapshots are not checked for freshness, and need no reply.
-`ClockChecks` has the rule. All checks in one iteration of an event loop share a request, to the host that answered first last time. After 4 ms or a refusal it asks up to three hosts of its site, and 8 ms later two of other sites.
+[concurrent-clock-checks.md](concurrent-clock-checks.md) has since changed when requests are sent. `ClockChecks` has the rule. All checks in one iteration of an event loop share a request, to the host that answered first last time. After 4 ms or a refusal it asks up to three hosts of its site, and 8 ms later two of other sites.
 
 ## Options
 
