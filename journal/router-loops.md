@@ -65,3 +65,13 @@ A third run with 16 clients gave 8,400, and most runs with 64 gave 32,000 on bot
 
 On a host without spare cores, waiting for a core counts as busy. Routers then kept two or three loops that each ran for only 15 to 35% of the time, and cost about as much as with a fixed count.
 Capping a loop's utilization by its CPU time would save that, but would leave a starved router with the share of one thread. It was not tried.
+
+More routers still cost much more at a light load, since each runs at least one loop and one control loop. One run each of the mix at 12,000 reads/s, on 32 shards and eight cores:
+
+| Routers per site | Router µs per read | Node µs per read | Idle cores of a site's routers |
+|---|---|---|---|
+| 1 | 120 to 141 | 222 to 238 | 0.05 |
+| 4 | 252 to 259 | 177 to 183 | 0.23 |
+
+That is 1.2 times in all, but the two runs' machine speeds can differ, and four routers saturated the cores. An idle router's CPU is nearly all in its control loop, which wakes 200 times a second or more for reports.
+In the run with one router, two sites had the latency of unpaced loops (p50 0.9 ms against 2.1), and 15% more router CPU. The cause was not traced; a failed trial of `LatencyTolerance` stops pacing for up to 30 s.
