@@ -38,6 +38,41 @@ So events are deletes, updates and then inserts, and an update that takes anothe
 
 `BinlogEncoder.FORMAT_VERSION` is in every checkpoint. `binlog/src/test/resources/format-1.txt` has the bytes of each event and column type, and `mysqlbinlog` 8.4 decoded them to the expected rows.
 
+## Measurements
+
+All processes, and the load, shared three cores of a busy machine, with 40 ms between sites.
+
+**Catch-up.** 120,047 single-row inserts and updates on four shards, 51 MB of events, read four times by `benchmarks/binlog_consumer.py`:
+
+| Run | Transactions a second | Router CPU for each |
+|---|---|---|
+| 1 | 67,474 | 15 µs |
+| 2 | 118,663 | 8 µs |
+| 3 | 111,058 | 8 µs |
+| 4 | 99,965 | 10 µs |
+
+The prototype's decoder and encoder took 3 to 4 µs, without polling or sockets. A dump reads a batch and then encodes it, so overlapping the two is the next step. The log was a minute old, and so not in the archive.
+
+**Delay**, from a commit's position to the consumer's socket, while that load ran at 2,505 transactions a second and saturated the cores: p50 147 ms, p99 1,309 ms, at most 1,663 ms. That misses the goal of 1 s; the cause of the tail was not separated from the saturation. 25,000 writes a second were not run.
+
+**Cost to the mix**: `benchmarks/measure-binlog 16 --buyers 50000 --read-rate 2500`, 12 s for each run, gave 1,112 and 1,141 reads per CPU second with the binlog off, and 1,076 and 1,167 with it on.
+The servers used over two of the three cores and were still getting faster from run to run, so this cannot show the goal of 3%. The script's first version loaded the data again before each run, by table files when off and by `INSERT` when on.
+
+## Checked by hand, once
+
+| Trial | Result |
+|---|---|
+| A cluster of 1750bcff with one site restarted on this build | `binlog enable`, replication grants, `super_read_only` and the GTID functions were refused with 1235. Writes and DDL worked through both releases. After the other sites and `finalize-upgrade`, the binlog started |
+| Three nodes added and two removed, which moved six replicas, beside 944 inserts | One `mysqlbinlog --stop-never` got exactly 944 |
+| `import --skip-binlog` | That consumer got 1236, and a new UUID began |
+| The router that stores checkpoints stopped | Another had taken over 32 s later |
+| Two sites lost, and a forced recovery | The consumer was disconnected with its router, its file was then unknown (1236), and a new UUID began |
+
+No test repeats these. A restore into a cluster whose binlog is on has only a unit test of the encoder.
+
+**Debezium** first seemed to hang after its router was killed. Its client treats the end of the connection as a stop, and only its keep-alive thread reconnects, after a minute or more. The manual shortens that interval.
+`DebeziumIT` stops it only while it is idle, because it promises each change at least once when it is interrupted.
+
 ## Not covered
 
 - `CREATE TABLE ... SELECT` fills a hidden table and then names it, so its rows precede its definition. It is refused while the binlog is on. Logging the table from its start would show consumers a table that can still fail, under a name that another statement can take.
@@ -47,3 +82,4 @@ So events are deletes, updates and then inserts, and an update that takes anothe
 ## Tests changed
 
 `ParserTest.refusesUnsupportedConstructs` had `SHOW MASTER STATUS` and `FLUSH TABLES WITH READ LOCK`, and now has their nearest unsupported forms. `ProgramBoundsTest` lists the two checkpoint programs, whose keys are in their arguments.
+`NextRelease` edits a line of `Account` that the replication privileges replaced, which broke `RollingUpgradeIT` until it named the new line.
