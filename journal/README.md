@@ -183,6 +183,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Loading table files through the log](ingestion.md)
 - [Importing files](import.md)
 - [A binlog without files](binlog.md)
+- [The connections and statements of all routers](cluster-activity.md)
 - [An export leaves a slow holder](slow-export-holders.md)
 
 ## Test methods

@@ -40,7 +40,7 @@ So events are deletes, updates and then inserts, and an update that takes anothe
 
 ## Measurements
 
-All processes, and the load, shared three cores of a busy machine, with 40 ms between sites.
+All processes, and the load, shared three cores of a busy machine, with 40 ms between sites. During the catch-up and delay runs, an idle cluster of 16 shards that an earlier run had left was on the same cores.
 
 **Catch-up.** 120,047 single-row inserts and updates on four shards, 51 MB of events, read four times by `benchmarks/binlog_consumer.py`:
 
