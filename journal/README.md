@@ -83,6 +83,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Moving clients between routers](client-failover.md)
 - [Statement statistics](statement-statistics.md)
 - [A primary site](primary-site.md)
+- [The connections and statements of all routers](cluster-activity.md)
 
 ## Storage and node memory
 
@@ -135,6 +136,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The footprint of a process](process-footprint.md) (**superseded**: its layout of one process per replica, by [shared-nodes.md](shared-nodes.md))
 - [The short path for key reads](short-path.md)
 - [A router's loops follow its load](router-loops.md)
+- [Waiting for the nodes' reply instead of a tick](reply-wait.md)
 - [A node on several cores](node-partitions.md)
 - [The write cycle](write-cycle.md)
 - [One slot per replica for closed positions and reports](shard-slots.md)
@@ -183,7 +185,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Loading table files through the log](ingestion.md)
 - [Importing files](import.md)
 - [A binlog without files](binlog.md)
-- [The connections and statements of all routers](cluster-activity.md)
 - [An export leaves a slow holder](slow-export-holders.md)
 
 ## Test methods
