@@ -15,3 +15,6 @@ It also fails `useOfCachedDatabaseSucceedsWithoutReplicas`, which keeps a pool f
 **Fix.** If the last read of the catalog is over 5 s old, or the client's token is ahead and the read fails, `USE` and a login read that database's key alone, with the existing program `FIND_ENTRIES`. DDL in doubt on other objects does not block it.
 If that read fails too, the statement fails. A connection that has another database is closed then, since a pool would discard the error and lend it. The test of that case expects this 1053 instead of 9001.
 An administrator's login still succeeds, so that a router that is cut off can be inspected. The fix has run in the router's tests, not on real processes.
+
+**A fault of that fix.** It first read the key from one random shard. If that shard was stalled, the login waited until its timeout of 10 s, although the other shards were healthy.
+`AccountFreshnessTest.ddlInDoubtBlocksOnlyChangedAccounts` failed that way in one of three full runs. The check now asks three shards, and takes the first answer. `databaseCheckOfLoginNeedsNoParticularShard` fails without that.

@@ -291,6 +291,17 @@ class AccountFreshnessTest extends SessionFixture {
     assertFails(dropped, TOTAL, 9001);
   }
 
+  /** DDL in doubt keeps the cached catalog overdue, so each login checks its database's key. */
+  @Test
+  void databaseCheckOfLoginNeedsNoParticularShard() throws SQLException {
+    cluster.hasDdlInDoubt = true;
+    for (int round = 0; round < 12; round++) {
+      cluster.stalledShard = round % cluster.getShardCount();
+      cluster.missedNanos.addAndGet(2 * PAUSE_NANOS);
+      assertThat(queryRow(server.connectAs("ann", "secret"), TOTAL)).isEqualTo("60");
+    }
+  }
+
   @Test
   void staleReplicasDoNotAuthorizeWrite() throws SQLException {
     execute(client, "BEGIN", INCREMENT);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -139,13 +140,35 @@ public final class CatalogCache {
   }
 
   /**
-   * Reports whether the database {@code name} exists at {@code cut}. It reads only that key of a
-   * random shard, so DDL in doubt on other objects does not block it.
+   * Reports whether the database {@code name} exists at {@code cut}. It reads only that key, so DDL
+   * in doubt on other objects does not block it. The first answer of several random shards counts,
+   * so a stalled shard does not either.
    */
   public void checkDatabase(
       Cluster cluster, EventLoop loop, CutOptions cut, String name, Callback<Boolean> callback) {
-    List<Integer> shards = chooseShards(cluster, loop, false, 1);
-    ShardSession session = cluster.openCut(cut);
+    List<Integer> usableShards = chooseShards(cluster, loop, false, MAX_REPLICA_ATTEMPTS);
+    List<Integer> shards = usableShards.isEmpty() ? List.of(0) : usableShards;
+    AtomicBoolean isAnswered = new AtomicBoolean();
+    AtomicInteger failureCount = new AtomicInteger();
+    Callback<Boolean> onReply =
+        Callback.of(
+            exists -> {
+              if (!isAnswered.getAndSet(true)) {
+                callback.onSuccess(exists);
+              }
+            },
+            error -> {
+              if (failureCount.incrementAndGet() == shards.size()) {
+                callback.onFailure(error);
+              }
+            });
+    for (int shard : shards) {
+      readDatabaseKey(cluster.openCut(cut), shard, name, onReply);
+    }
+  }
+
+  private void readDatabaseKey(
+      ShardSession session, int shard, String name, Callback<Boolean> callback) {
     Consumer<List<Page>> onPages =
         pages ->
             // The initial catalog is not stored before the first DDL.
@@ -154,9 +177,7 @@ public final class CatalogCache {
                     || getCatalog().getGeneration() == 0);
     session.execute(
         List.of(
-            RestorePrograms.createFindRequest(
-                shards.isEmpty() ? 0 : shards.getFirst(),
-                List.of(CatalogKeys.getDatabaseKey(name)))),
+            RestorePrograms.createFindRequest(shard, List.of(CatalogKeys.getDatabaseKey(name)))),
         Sessions.closeBefore(session, Callback.of(onPages, callback::onFailure)));
   }
 
