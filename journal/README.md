@@ -135,6 +135,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The collector of a node with many replicas](node-collector.md)
 - [The footprint of a process](process-footprint.md) (**superseded**: its layout of one process per replica, by [shared-nodes.md](shared-nodes.md))
 - [The short path for key reads](short-path.md)
+- [Where the time goes after the first redesigns](cost-after-the-first-redesigns.md)
 - [A router's loops follow its load](router-loops.md)
 - [Waiting for the nodes' reply instead of a tick](reply-wait.md)
 - [A node on several cores](node-partitions.md)
@@ -198,6 +199,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The load generator](load-generator.md)
 - [Measuring the fault scenarios](fault-scenarios.md)
 - [Second reading of changed tests](changed-tests.md)
+- [Running the checks at the same time](concurrent-ci.md)
 - [A run of the mutants](mutant-run.md)
 
 ## Bugs and trials

@@ -136,3 +136,9 @@ Each of the new ones passed ten runs.
 | Test | Change | Why |
 |---|---|---|
 | `ByteCacheTest` | Removed | Its subject is gone. `ResultTableTest` checks the replacement against a model, and on four threads |
+
+## Ingestion
+
+| Test | Change | Why |
+|---|---|---|
+| `ProgramBoundsTest` | Lists the seven program kinds of ingestion and import among those of tools | Only `restore`, `import` and the benchmark's loader send them. No second model has checked this change |

@@ -47,3 +47,6 @@ Four of the shard's five machines had missed about the same time, which is the r
 **Why no fix exists for machines that miss their time together.** The three machines see a forward step of their wall clocks, monotonic clocks that agree, and two silent peers. Those are the inputs of a time correction during a site loss, in which they must elect ([F125](F125-position-jump-makes-restarted-node-unverified.md)).
 Refusing both would let one step of a time server stop every shard until the lost site returns. It would also only narrow the bug, since without a corrected wall clock this is [L1](L1-undetected-revert.md).
 It takes three machines that miss the same time, as [L2](L2-three-restored-replicas.md) takes three restored ones.
+
+**Seed 52145 on bec8c80b** is the one failure of seeds 50,001 to 62,000. A model traced it to this limit. All five machines are suspended for 2.5 s, and the primary is reverted by 2.7 s. The difference is below the tolerance of 1 s, so two peers refute its alarm.
+It then wins an election with two replicas that a link failure had left behind, and lacks one committed entry, apparently a no-op. An intact replica detects the conflict and stops.
