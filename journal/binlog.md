@@ -83,3 +83,8 @@ No test repeats these. A restore into a cluster whose binlog is on has only a un
 
 `ParserTest.refusesUnsupportedConstructs` had `SHOW MASTER STATUS` and `FLUSH TABLES WITH READ LOCK`, and now has their nearest unsupported forms. `ProgramBoundsTest` lists the two checkpoint programs, whose keys are in their arguments.
 `NextRelease` edits a line of `Account` that the replication privileges replaced, which broke `RollingUpgradeIT` until it named the new line.
+
+## An empty `gtid_executed` after enabling
+
+`BinlogIT` failed in one of three full runs: a replica skipped to `@@gtid_executed`, and still lacked the new UUID's first number. By reading, the router's cached catalog still said that the binlog was disabled, and it then answers with an empty set.
+`binlog enable` had waited for only one router. It now waits until all have confirmed the catalog, for at most 6 s. A router that stays cut off for longer can still report the empty set; a consumer that uses it gets error 1236.

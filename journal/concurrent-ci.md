@@ -8,7 +8,7 @@
 |---|---|
 | One parallel Maven run | Not tried: a module waits for the tests of its dependencies, so the integration tests would still start last |
 | Lint in the build, before all tests | The build took 400 s on four busy cores, and one warning hid every test result |
-| **Three processes after one build** | 1,006 s for `.ci/run` on 32 Intel cores: a build of 39 s, and linters that ended after 246 s. One unit test failed in that run, so some modules' unit tests did not run |
+| **Three processes after one build** | 1,006 s for `.ci/run` on 32 Intel cores: a build of 39 s, and linters that ended after 246 s. One unit test failed in that run, so some modules' unit tests did not run. With all of them it took 1,094 s, and the unit tests ended after 820 s |
 | Ten classes at a time, or pinned clusters | Not tried. With seven, the machine is 15 to 58% idle |
 
 The goal of 15 minutes is missed. In the last three minutes the machine is over 80% idle: the longest classes start late, and the two `@Isolated` ones take 90 s. Starting `StorageErrorIT`, `CutsDuringMovesIT`, `VerifyIT`, `CorruptedFileIT` and `BackupFaultIT` first is the next step; each takes 140 to 220 s.

@@ -69,7 +69,9 @@ A round waited for every process. A host without power fails a request only afte
 
 ## Seeds of the cluster simulator
 
-Two runs, of 35,000 and 15,000 seeds, had 9 and 5 failures. Both preceded the primary site and the lock changes, and their seed numbers overlap. Every failure whose message was kept is one of liveness. The messages of six in the first run were lost, so their kind is unknown.
+On 45830143, which has the fixes below, the primary site and the lock changes, seeds 1 to 50,000 all pass. Of seeds 50,001 to 62,000 on bec8c80b, one fails through [R203](bugs/R203-suspended-peers-refute-revert.md).
+
+Two earlier runs, of 35,000 and 15,000 seeds, had 9 and 5 failures. Both preceded the primary site and the lock changes, and their seed numbers overlap. Every failure whose message was kept is one of liveness. The messages of six in the first run were lost, so their kind is unknown.
 
 | Seeds | Cause | State |
 |---|---|---|

@@ -7,6 +7,7 @@ import io.cellgate.binlog.event.BinlogFile;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.router.binlog.ConsumerStatus;
 import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.admin.ServerStatus;
@@ -15,6 +16,7 @@ import io.cellgate.server.config.Durations;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.catalog.BinlogSetting;
+import io.cellgate.sql.catalog.Catalog;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -76,6 +78,9 @@ final class BinlogCommand {
     private static final Duration MIN_RETENTION = Duration.ofSeconds(10);
     private static final Duration MAX_RETENTION = Duration.ofDays(30);
 
+    /** A router that can reach replicas has read the catalog again after this time. */
+    private static final Duration ROUTER_TIMEOUT = Duration.ofSeconds(6);
+
     @Option(
         names = "--retention",
         paramLabel = "DURATION",
@@ -97,6 +102,7 @@ final class BinlogCommand {
               ? retention
               : previous != null ? previous.retention() : DEFAULT_RETENTION;
       cluster.executeDdl(new DdlStatement.SetBinlog(chosen));
+      waitForRouters(config, cluster.readCatalog());
       long deadlineNanoTime = System.nanoTime() + TIMEOUT.toNanos();
       while (true) {
         BinlogSetting setting = cluster.readCatalog().findBinlog();
@@ -111,6 +117,20 @@ final class BinlogCommand {
               "the binlog is enabled, but no router has started it; see 'cellgate cluster status'");
         }
         Thread.sleep(100);
+      }
+    }
+
+    /** A router whose cached catalog lacks the setting would report an empty gtid_executed. */
+    private static void waitForRouters(ClusterConfig config, Catalog catalog)
+        throws InterruptedException {
+      List<String> routerIds = config.getRouters().stream().map(ProcessConfig::id).toList();
+      var request = new AdminRequest.ConfirmCatalog(catalog.getGeneration(), catalog.getPosition());
+      long deadlineNanoTime = System.nanoTime() + ROUTER_TIMEOUT.toNanos();
+      try (ClusterAdmin admin = new ClusterAdmin(config)) {
+        while (!admin.isConfirmedByAll(routerIds, request, config.getPlacementMap().computeDigest())
+            && System.nanoTime() - deadlineNanoTime < 0) {
+          Thread.sleep(100);
+        }
       }
     }
   }

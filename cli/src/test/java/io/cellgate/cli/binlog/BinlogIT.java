@@ -219,6 +219,7 @@ class BinlogIT {
     cluster.runCommand("binlog", "disable").requireSuccess();
     requireFatalError("because it was disabled");
     cluster.runCommand("binlog", "enable").requireSuccess();
+    assertThat(queryRows(source, "SELECT @@gtid_executed").getFirst()).endsWith(":1");
     replica.connectTo("c");
 
     requireFatalError("which the binlog has purged");
