@@ -18,3 +18,5 @@ An administrator's login still succeeds, so that a router that is cut off can be
 
 **A fault of that fix.** It first read the key from one random shard. If that shard was stalled, the login waited until its timeout of 10 s, although the other shards were healthy.
 `AccountFreshnessTest.ddlInDoubtBlocksOnlyChangedAccounts` failed that way in one of three full runs. The check now asks three shards, and takes the first answer. `databaseCheckOfLoginNeedsNoParticularShard` fails without that.
+
+**A second fault.** `RouterLimitsIT` once got 1049 for a new database from a router that had just started. By reading, the key was read at a site cut that preceded the creation, although the cached catalog had the database. An absence now counts only at a cut that is no older than that catalog. No test forces that order yet.

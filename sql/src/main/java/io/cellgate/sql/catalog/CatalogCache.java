@@ -148,13 +148,21 @@ public final class CatalogCache {
       Cluster cluster, EventLoop loop, CutOptions cut, String name, Callback<Boolean> callback) {
     List<Integer> usableShards = chooseShards(cluster, loop, false, MAX_REPLICA_ATTEMPTS);
     List<Integer> shards = usableShards.isEmpty() ? List.of(0) : usableShards;
+    long cachedPosition = getCatalog().getPosition();
     AtomicBoolean isAnswered = new AtomicBoolean();
     AtomicInteger failureCount = new AtomicInteger();
     Callback<Boolean> onReply =
         Callback.of(
             exists -> {
-              if (!isAnswered.getAndSet(true)) {
+              if (isAnswered.getAndSet(true)) {
+                return;
+              }
+              if (exists || cut.minPosition() >= cachedPosition) {
                 callback.onSuccess(exists);
+              } else {
+                // A cut below the cached catalog can precede the database's creation.
+                CutOptions laterCut = new CutOptions(cachedPosition, cut.maxStalenessNanos());
+                checkDatabase(cluster, loop, laterCut, name, callback);
               }
             },
             error -> {
